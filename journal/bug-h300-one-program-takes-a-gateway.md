@@ -18,8 +18,20 @@ That alone fails against nameless connections: each takes half of what is left, 
 
 **What is left.** Without certificates, a program that keeps thousands of connections busy is thousands of callers. Others still connect and make small calls, but a large one may be refused.
 No rule can favour the other program, as its connection looks like one more of the first's, and a reserve would go to those too. Closing a busy connection frees nothing until its calls end, and leaves their writes in doubt, where now a call is plainly refused. It is in the threat model.
-But large calls could wait their turn for room, and that has not been tried. So it stays open: `TestBusyNamelessConnectionsLeaveRoomForALargeCall`.
+
+**A second fix.** Over HTTP, a nameless connection that holds little now waits its turn for three seconds, and nobody else takes the room that the first in line needs.
+In a simulated pool of 256 MiB, one program kept a call of 1 MiB on each connection, and another's large calls were made as follows.
+
+| Connections | Each call takes | Refused at once | In turn |
+|--:|--:|--:|--:|
+| 500 | 0.1 s | 41 of 75 | 66 of 66 |
+| 500 | 2 s | 0 of 75 | 12 of 12 |
+| 5,000 | 0.1 s | 3 of 60 | 9 of 9 |
+| 5,000 | 2 s | 0 of 60 | 0 of 6 |
+
+So waiting fails once the line is longer than any caller's patience, as every rule must that cannot tell the two programs apart. Its cost is that a refusal can come three seconds later.
+Calls to etcd's API do not wait: their room is claimed on goroutines that serve all of a connection's calls, or all of the gateway's. `TestBusyNamelessConnectionsLeaveRoomForALargeCall` stays marked.
 
 **The cost** is below the noise. 256 callers on one etcd connection made 102,400 calls, a fifth of them puts of 1 KiB, with the whole union on three cores of a busy machine. In alternate runs the gateway took 61, 74 and 64 µs of processor for a call before, and 61, 57 and 64 µs after.
 
-**Tests.** `TestLeakedConnectionsKeepNobodyOut`, `TestStalledUploadsKeepNobodyOut`, `TestAFloodUnderOneCertificateLeavesRoomForAnother`, and those of package `share`.
+**Tests.** `TestLeakedConnectionsKeepNobodyOut`, `TestStalledUploadsKeepNobodyOut`, `TestAFloodUnderOneCertificateLeavesRoomForAnother`, `TestALargeCallGetsItsTurnAmongBusyNamelessConnections`, and the others of package `share`.

@@ -1357,3 +1357,4 @@ These are the verdicts of an independent, model-run review, through 924a7629. It
 `TestAFloodOfDoubtsHoldsUpNothingAndShowsNoHiddenRecord` expects three findings in place of three flags.
 
 **Not yet judged.** The two tests of H1762 called methods that [are gone](overload-is-demand.md). They now play the same pauses on a queue, and demand that no call is refused. The entrance's tests call `Came` and `Sheds` in place of `Admit`, with no assertion changed.
+**With the fixes of H2015 and L3120.** `TestTwoCopiesOfAnImportsDeleteLeaveRoomForTheNextPut` plays a second copy by hand, whose mark now names its series. `TestATagIsReadWhileAnotherShardIsStopped` lost its mark and was rewritten, with a twin for earlier rules. `TestNoStateFramesOrFailsTheServerThatFillsFromIt` tries more claims.

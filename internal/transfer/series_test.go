@@ -21,6 +21,7 @@ import (
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/transfer"
 	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // series makes each set of changes in turn, and returns a full export after the first and one of changes after each other.
@@ -123,7 +124,8 @@ func TestTwoCopiesOfAnImportsDeleteLeaveRoomForTheNextPut(t *testing.T) {
 	}
 	key := []byte("a/x")
 	revision := must(to.c1.Get(labtest.Context(t), key)).Revision
-	must(to.c1.Do(labtest.Context(t), client.Op{Kind: client.Delete, Key: key, If: true, Expect: revision, IdempotencyKey: fmt.Sprint("import\n", revision), IdempotencyBody: key}))
+	mark := fmt.Sprint("import\n", revision, " ", wire.Sum([]byte(from.Charter.Union().String()+"a/")))
+	must(to.c1.Do(labtest.Context(t), client.Op{Kind: client.Delete, Key: key, If: true, Expect: revision, IdempotencyKey: mark, IdempotencyBody: key}))
 	to.Lose(func(string, frame.Frame) bool { return false })
 	if err := <-loaded; err != nil {
 		t.Fatal(err)

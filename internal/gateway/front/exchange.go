@@ -30,6 +30,8 @@ type exchange struct {
 	account *share.Conn
 	held    int
 	crowded *Problem // is sent in place of an answer for which there is no room
+
+	length, read, readRoom int // of the body: as it is announced or -1, what has come, and what is held for it
 }
 
 type connKey struct{}
@@ -49,7 +51,7 @@ func metered(next http.Handler) http.Handler {
 		h.Set("Cross-Origin-Resource-Policy", "same-origin")
 
 		conn := r.Context().Value(connKey{}).(net.Conn)
-		e := &exchange{ResponseWriter: w, body: r.Body, conn: conn, account: accountOf(conn), crowded: ErrCrowded}
+		e := &exchange{ResponseWriter: w, body: r.Body, conn: conn, account: accountOf(conn), crowded: ErrCrowded, length: int(r.ContentLength)}
 		e.account.Begin()
 		defer e.end()
 		if e.hold(share.CallBytes) {
@@ -67,7 +69,7 @@ func Hold(w http.ResponseWriter, bytes int) bool { return w.(*exchange).hold(byt
 func IfCrowded(w http.ResponseWriter, p *Problem) { w.(*exchange).crowded = p }
 
 func (e *exchange) hold(bytes int) bool {
-	if !e.account.Take(bytes) {
+	if !e.account.TakeInTurn(bytes) {
 		return false
 	}
 	e.held += bytes
@@ -79,11 +81,15 @@ func (e *exchange) end() {
 	e.account.End()
 }
 
-// Read holds the body's bytes as they come.
+// Read holds the body's bytes as they come, and as many again. So a large body waits its turn only a few times.
 func (e *exchange) Read(b []byte) (int, error) {
 	n, err := e.body.Read(b)
-	if n > 0 && !e.hold(n) {
-		return 0, ErrCrowded
+	if e.read += n; e.read > e.readRoom {
+		more := e.read - e.readRoom + min(e.read, max(e.length-e.read, 0))
+		if !e.hold(more) {
+			return 0, ErrCrowded
+		}
+		e.readRoom += more
 	}
 	return n, err
 }

@@ -44,10 +44,17 @@ func (c *Conn) Identify(name string) {
 
 // Take claims bytes, and reports whether there was room. If so, Give must follow.
 func (c *Conn) Take(bytes int) bool {
+	hasRoom := c.takeOrEvict(bytes)
+	if !hasRoom {
+		c.pool.refused.Add(1)
+	}
+	return hasRoom
+}
+
+func (c *Conn) takeOrEvict(bytes int) bool {
 	for !c.take(int64(bytes)) {
 		stalled := c.pool.removeStalled(c)
 		if stalled == nil {
-			c.pool.refused.Add(1)
 			return false
 		}
 		c.pool.evict(stalled)
@@ -62,7 +69,7 @@ func (c *Conn) take(bytes int64) bool {
 		c.touch()
 	}
 	c.add(bytes)
-	if c.held.Load() > assured && c.caller.held.Load() > c.pool.free.Load() {
+	if c.held.Load() > assured && c.caller.held.Load() > c.pool.freeFor(c) {
 		c.add(-bytes)
 		return false
 	}

@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
+// H300. A call to etcd's API cannot wait, and these connections give nothing back.
 func TestBusyNamelessConnectionsLeaveRoomForALargeCall(t *testing.T) {
 	knownbug.Open(t, "H300", "has no room")
 	synctest.Test(t, func(t *testing.T) {

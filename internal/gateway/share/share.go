@@ -10,7 +10,7 @@
 //   - A caller may hold as many bytes as it leaves free. Alone it can have half, and however
 //     many callers ask for more, they leave some.
 //   - A connection that holds bytes and has stalled loses them, and is closed, when another lacks room.
-//   - Whatever others hold, a connection has room for one small call.
+//   - Whatever others hold, a connection has room for one small call. A large one may wait its turn (turns.go).
 package share
 
 import (
@@ -36,8 +36,12 @@ const (
 // A Pool is what all callers share. It is safe for concurrent use.
 type Pool struct {
 	places int
+	size   int64
 	began  time.Time
 	free   atomic.Int64 // bytes; what is assured can take it below zero
+
+	turn  chan struct{} // is full while a claim is the first in line
+	first atomic.Pointer[wish]
 
 	evicted, refused atomic.Uint64
 
@@ -55,7 +59,7 @@ type caller struct {
 
 // NewPool returns a pool with room for so many connections and bytes.
 func NewPool(connections, bytes int) *Pool {
-	p := &Pool{places: connections, began: time.Now(), conns: map[*Conn]struct{}{}, callers: map[string]*caller{}}
+	p := &Pool{places: connections, size: int64(bytes), turn: make(chan struct{}, 1), began: time.Now(), conns: map[*Conn]struct{}{}, callers: map[string]*caller{}}
 	p.free.Store(int64(bytes))
 	return p
 }

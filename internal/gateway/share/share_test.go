@@ -2,6 +2,7 @@ package share_test
 
 import (
 	"net"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -128,4 +129,30 @@ func TestLeakedConnectionsGoBeforeOneInUse(t *testing.T) {
 			}
 		})
 	}
+}
+
+// H300. One program's connections want four times the pool, and each asks again as soon as it can.
+func TestALargeCallGetsItsTurnAmongBusyNamelessConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, end := share.NewPool(1000, 64*mib), time.Now().Add(10*time.Second)
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for range 256 {
+			c := admit(p, "")
+			c.Begin()
+			flood.Go(func() {
+				for time.Now().Before(end) {
+					hasRoom := c.TakeInTurn(mib)
+					if time.Sleep(200 * time.Millisecond); hasRoom {
+						c.Give(mib)
+					}
+				}
+			})
+		}
+		for other := admit(p, ""); time.Now().Before(end); other.Give(mib) {
+			if time.Sleep(333 * time.Millisecond); !other.TakeInTurn(mib) {
+				t.Fatal("another program's value has no room")
+			}
+		}
+	})
 }
