@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/internal/comparing"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -98,13 +99,11 @@ func (c *Client) StartTxn(txn Txn, timeout time.Duration, done func(*TxnResult, 
 	if !txn.Writes() {
 		txn.IdempotencyKey = ""
 	}
-	deadline := time.Now().Add(min(timeout, session.MaxTimeout))
-	if slices.ContainsFunc(txn.If, func(c Compare) bool { return c.Target == Value }) {
-		newJudge(c, txn, deadline, done).begin()
-	} else {
-		c.transact(txn, deadline, done)
-	}
+	plain := comparing.Client{Self: c.session.Self(), Charter: c.Charter, Now: time.Now, Transact: c.transact, ChainLife: chainLife}
+	plain.Start(txn, time.Now().Add(min(timeout, session.MaxTimeout)), done)
 }
+
+var chainLife = time.Hour
 
 // transact has the session carry out a transaction, and reads whatever its shards no longer showed.
 func (c *Client) transact(txn Txn, deadline time.Time, done func(*TxnResult, error)) {

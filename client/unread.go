@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,26 +17,8 @@ import (
 
 // An UnreadError is the ErrUnknown of a transaction that has ended, but of which not all that it found can be learnt again.
 // Its Result has the true branch and revision. The Effects on the keys that are Unread mean nothing.
-type UnreadError struct {
-	Result *TxnResult
-	// OnlyDeletes says that all that is unknown is whether some deletes found their keys.
-	OnlyDeletes bool
-
-	reason error // not wrapped, since it would make this a refusal too
-}
-
-func (e *UnreadError) Error() string {
-	why := strings.TrimPrefix(e.reason.Error(), ErrRefused.Error()+": ") // it is not the transaction that had no effect
-	return fmt.Sprintf("outcome unknown only in part: the transaction has ended, with the branch %q at revision %d, so do not make it afresh, but the keys that it showed cannot be read (%v)", e.Result.Branch, e.Result.Revision, why)
-}
-
-// Unwrap returns a kind of ErrUnknown.
-func (e *UnreadError) Unwrap() error {
-	if errors.Is(e.reason, ErrCompacted) || errors.Is(e.reason, ErrDenied) {
-		return session.ErrStaysUnknown
-	}
-	return ErrUnknown
-}
+// OnlyDeletes says that all that is unknown is whether some deletes found their keys.
+type UnreadError = session.UnreadError
 
 func (c *Client) readBefore(r *TxnResult, txn *Txn, deadline time.Time) (*TxnResult, error) {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
@@ -62,11 +42,11 @@ func (c *Client) readBefore(r *TxnResult, txn *Txn, deadline time.Time) (*TxnRes
 	recounted := c.recount(ctx, r, txn)
 	switch {
 	case recounted != nil:
-		return nil, &UnreadError{r, false, recounted}
+		return nil, &UnreadError{Result: r, Reason: recounted}
 	case err == nil:
 		return r, nil
 	case txn.LeavesTrace():
-		return nil, &UnreadError{r, !slices.ContainsFunc(r.Unread(), isGot), err}
+		return nil, &UnreadError{Result: r, OnlyDeletes: !slices.ContainsFunc(r.Unread(), isGot), Reason: err}
 	default:
 		return nil, err
 	}

@@ -1,9 +1,11 @@
 package session
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
@@ -191,4 +193,26 @@ func (r *TxnResult) Receipt() []byte {
 		}
 	}
 	return evidence.File(r.charter, receipt)
+}
+
+// An UnreadError is the ErrUnknown of a transaction that has ended, but whose result still has keys that are Unread.
+type UnreadError struct {
+	Result *TxnResult
+	// OnlyDeletes says that all that is unknown is whether some deletes found their keys.
+	OnlyDeletes bool
+
+	Reason error // not wrapped, since it would make this a refusal too
+}
+
+func (e *UnreadError) Error() string {
+	why := strings.TrimPrefix(e.Reason.Error(), ErrRefused.Error()+": ") // it is not the transaction that had no effect
+	return fmt.Sprintf("outcome unknown only in part: the transaction has ended, with the branch %q at revision %d, so do not make it afresh, but the keys that it showed cannot be read (%v)", e.Result.Branch, e.Result.Revision, why)
+}
+
+// Unwrap returns a kind of ErrUnknown.
+func (e *UnreadError) Unwrap() error {
+	if errors.Is(e.Reason, ErrCompacted) || errors.Is(e.Reason, ErrDenied) {
+		return ErrStaysUnknown
+	}
+	return ErrUnknown
 }

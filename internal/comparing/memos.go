@@ -1,14 +1,14 @@
-package client
+package comparing
 
 import (
 	"bytes"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -21,7 +21,7 @@ import (
 // Either way the first step's memo lies at the lowest key. So copies that go by different rules meet there, and the later follows the earlier.
 
 // withMemo gives a try its idempotency key, if the caller has one.
-func (j *judge) withMemo(try Txn, branch Branch) Txn {
+func (j *judge) withMemo(try session.Txn, branch session.Branch) session.Txn {
 	try.IdempotencyKey, try.IdempotencyBody = j.txn.IdempotencyKey, j.terms[:]
 	switch {
 	case j.hasOneMemo:
@@ -34,8 +34,8 @@ func (j *judge) withMemo(try Txn, branch Branch) Txn {
 }
 
 // tentative leaves a try as it is under earlier rules. It is then sent only where a memo is in its way, and so leaves none either.
-func (j *judge) tentative(try Txn) Txn {
-	if j.client.Charter().Rules() < charter.FourthRules {
+func (j *judge) tentative(try session.Txn) session.Txn {
+	if j.Charter().Rules() < charter.FourthRules {
 		return try
 	}
 	return session.Tentative(try)
@@ -43,14 +43,14 @@ func (j *judge) tentative(try Txn) Txn {
 
 // withLowest has a try name the transaction's lowest key, to no effect. One that only reads names an account by
 // an add in the branch that it does not take, since a comparison would hold up the account's payments.
-func (j *judge) withLowest(try Txn) Txn {
+func (j *judge) withLowest(try session.Txn) session.Txn {
 	isLowest := func(key []byte) bool { return bytes.Equal(key, j.lowest) }
-	isAccount := slices.ContainsFunc(slices.Concat(j.txn.Then, j.txn.Else), func(a Action) bool { return a.Kind == Add && isLowest(a.Key) })
+	isAccount := slices.ContainsFunc(slices.Concat(j.txn.Then, j.txn.Else), func(a session.Action) bool { return a.Kind == reference.Add && isLowest(a.Key) })
 	onlyReads := try.If[0].Relation == never(nil).Relation
 	switch {
 	case slices.ContainsFunc(slices.Collect(try.Keys), isLowest):
 	case isAccount && onlyReads:
-		try.Then = append(slices.Clip(try.Then), Action{Kind: Add, Key: j.lowest, Floor: NoFloor})
+		try.Then = append(slices.Clip(try.Then), session.Action{Kind: reference.Add, Key: j.lowest, Floor: reference.NoFloor})
 	default:
 		try.If = append(try.If, always(j.lowest))
 	}
@@ -59,10 +59,12 @@ func (j *judge) withLowest(try Txn) Txn {
 
 var errLapsed = fmt.Errorf("%w (an earlier copy has ended, and its idempotency key has just lapsed: read the record, as a repeat would apply afresh)", session.ErrStaysUnknown)
 
-func isTurnedDown(err error) bool { return errors.Is(err, ErrReused) || errors.Is(err, ErrDenied) }
+func isTurnedDown(err error) bool {
+	return errors.Is(err, session.ErrReused) || errors.Is(err, session.ErrDenied)
+}
 
-func isRepeat(r *TxnResult, err error) bool {
-	if unread, is := errors.AsType[*UnreadError](err); is {
+func isRepeat(r *session.TxnResult, err error) bool {
+	if unread, is := errors.AsType[*session.UnreadError](err); is {
 		r = unread.Result
 	}
 	return r != nil && r.Repeated
@@ -70,20 +72,20 @@ func isRepeat(r *TxnResult, err error) bool {
 
 func (j *judge) beginWithOneMemo() {
 	j.hasOneMemo = true
-	j.try(j.reading(), j.forbidden, Then, func(r *TxnResult, err error) {
+	j.try(j.reading(), j.forbidden, session.Then, func(r *session.TxnResult, err error) {
 		switch {
 		case isTurnedDown(err):
-			j.recallAny(err, Else)
+			j.recallAny(err, session.Else)
 		case isRepeat(r, err):
-			j.recallAny(errLapsed, Then)
+			j.recallAny(errLapsed, session.Then)
 		default:
-			j.take(Then, r, err)
+			j.take(session.Then, r, err)
 		}
 	})
 }
 
 // recallAny looks for the memo of an earlier copy that took one of some branches, and then for that of a chain.
-func (j *judge) recallAny(otherwise error, branches ...Branch) {
+func (j *judge) recallAny(otherwise error, branches ...session.Branch) {
 	opening := j.firstMemo()
 	if j.needsClaim() {
 		opening = j.claim()
@@ -92,17 +94,17 @@ func (j *judge) recallAny(otherwise error, branches ...Branch) {
 }
 
 // recall looks for the one memo of a copy that took one of some branches. It changes nothing, and calls next if each look is turned down.
-func (j *judge) recall(otherwise error, branches []Branch, next func()) {
+func (j *judge) recall(otherwise error, branches []session.Branch, next func()) {
 	if len(branches) == 0 {
 		next()
 		return
 	}
 	j.hasOneMemo = true
-	j.try(j.reading(), j.txn.Actions(branches[0]), branches[0], func(r *TxnResult, err error) {
+	j.try(j.reading(), j.txn.Actions(branches[0]), branches[0], func(r *session.TxnResult, err error) {
 		switch {
 		case isTurnedDown(err):
 			j.recall(otherwise, branches[1:], next)
-		case err == nil && r.Branch == Else:
+		case err == nil && r.Branch == session.Else:
 			j.done(nil, otherwise)
 		default:
 			j.take(branches[0], r, err)
@@ -115,19 +117,19 @@ func (j *judge) recall(otherwise error, branches []Branch, next func()) {
 func (j *judge) needsClaim() bool { return j.indexOf(j.lowest) < 0 }
 
 // claim returns the step that files it there.
-func (j *judge) claim() Txn {
-	return j.withLowest(Txn{If: j.reading(), Then: j.forbidden, IdempotencyKey: j.txn.IdempotencyKey, IdempotencyBody: append(j.terms[:], "claim"...)})
+func (j *judge) claim() session.Txn {
+	return j.withLowest(session.Txn{If: j.reading(), Then: j.forbidden, IdempotencyKey: j.txn.IdempotencyKey, IdempotencyBody: append(j.terms[:], "claim"...)})
 }
 
 // firstMemo returns a step that meets the memo of a chain's first try, and does nothing else.
-func (j *judge) firstMemo() Txn {
-	first := slices.MinFunc(j.reads, func(a, b Action) int { return bytes.Compare(a.Key, b.Key) })
-	return Txn{If: []Compare{never(first.Key)}, IdempotencyKey: j.txn.IdempotencyKey, IdempotencyBody: j.terms[:]}
+func (j *judge) firstMemo() session.Txn {
+	first := slices.MinFunc(j.reads, func(a, b session.Action) int { return bytes.Compare(a.Key, b.Key) })
+	return session.Txn{If: []session.Compare{never(first.Key)}, IdempotencyKey: j.txn.IdempotencyKey, IdempotencyBody: j.terms[:]}
 }
 
 // joinChain follows a chain, if a step finds that an earlier copy has begun one.
-func (j *judge) joinChain(step Txn, otherwise func()) {
-	j.client.transact(session.Tentative(step), j.deadline, func(r *TxnResult, err error) {
+func (j *judge) joinChain(step session.Txn, otherwise func()) {
+	j.Transact(session.Tentative(step), j.deadline, func(r *session.TxnResult, err error) {
 		switch {
 		case isRepeat(r, err):
 			j.hasOneMemo, j.tries = false, 0
@@ -142,26 +144,23 @@ func (j *judge) joinChain(step Txn, otherwise func()) {
 
 // beginChain may meet the one memo of a copy whose client has heard of rules 4 sooner.
 func (j *judge) beginChain() {
-	opened := func(r *TxnResult, err error) {
+	opened := func(r *session.TxnResult, err error) {
 		switch {
-		case errors.Is(err, ErrReused):
-			j.recall(err, []Branch{Then, Else}, func() { j.done(nil, err) })
+		case errors.Is(err, session.ErrReused):
+			j.recall(err, []session.Branch{session.Then, session.Else}, func() { j.done(nil, err) })
 		case err == nil && j.needsClaim():
 			j.read(nil) // a forbidden action could give this try another lowest key than it has in other copies
 		default:
-			j.take(Then, r, err)
+			j.take(session.Then, r, err)
 		}
 	}
 	if j.needsClaim() {
-		j.client.transact(j.claim(), j.deadline, opened)
+		j.Transact(j.claim(), j.deadline, opened)
 	} else {
-		j.try(j.reading(), j.forbidden, Then, opened)
+		j.try(j.reading(), j.forbidden, session.Then, opened)
 	}
 }
 
-// chainLife is how long after its first try a chain may still end. An outcome can be found only while that try's memo lasts.
-var chainLife = time.Hour
-
-var errLateInChain = fmt.Errorf("%w (a copy with this idempotency key was begun over an hour ago and left unfinished, which before rules 4 blocks the key for a day)", ErrRefused)
+var errLateInChain = fmt.Errorf("%w (a copy with this idempotency key was begun over an hour ago and left unfinished, which before rules 4 blocks the key for a day)", session.ErrRefused)
 
 func (j *judge) isLate(revision uint64) bool { return j.lateAfter != 0 && revision > j.lateAfter }

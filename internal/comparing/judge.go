@@ -1,0 +1,212 @@
+// Package comparing carries out transactions that compare values, by means of others that do not. It does no I/O, so the simulator runs it too.
+package comparing
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Client makes transactions that compare no value.
+type Client struct {
+	Self    charter.ID
+	Charter func() *charter.Charter
+	Now     func() time.Time
+	// Transact gives a result in which no key is unread, or else a [session.UnreadError].
+	Transact func(txn session.Txn, deadline time.Time, done func(*session.TxnResult, error))
+	// ChainLife is how long after its first try a chain may still end (memos.go). An outcome can be found only while that try's memo lasts.
+	ChainLife time.Duration
+}
+
+// Start carries out any transaction that has passed its Check.
+func (c Client) Start(txn session.Txn, deadline time.Time, done func(*session.TxnResult, error)) {
+	if slices.ContainsFunc(txn.If, func(c session.Compare) bool { return c.Target == session.FieldValue }) {
+		newJudge(c, txn, deadline, done).begin()
+	} else {
+		c.Transact(txn, deadline, done)
+	}
+}
+
+// A judge carries out a transaction that compares values. A shard cannot, as its ledger has only their salted digests.
+//
+// So a first try reads the keys, and the judge chooses the branch. If that only reads, the transaction happened there. Otherwise the
+// next try takes the branch, on the condition that each compared key is still at the revision that was read, or else reads them again.
+// For a transaction with an idempotency key, see memos.go.
+type judge struct {
+	Client
+	txn      session.Txn
+	deadline time.Time
+	done     func(*session.TxnResult, error)
+
+	reads      []session.Action // of the compared keys, and then of the others that a branch with no write gets
+	forbidden  []session.Action // the first step has it in the branch that it does not take, so that the shards deny that
+	lowest     []byte
+	terms      wire.Hash
+	tries      int
+	triedAt    time.Time
+	hasOneMemo bool
+	lateAfter  uint64 // the last revision at which a chain may end, or 0
+}
+
+var errChanging = fmt.Errorf("%w (other writers kept changing a key whose value it compares, until the time was up)", session.ErrRefused)
+
+func newJudge(c Client, txn session.Txn, deadline time.Time, done func(*session.TxnResult, error)) *judge {
+	j := &judge{Client: c, txn: txn, deadline: deadline, done: done, lowest: slices.MinFunc(slices.Collect(txn.Keys), bytes.Compare)}
+	for _, compare := range txn.If {
+		j.mustRead(compare.Key)
+	}
+	for _, actions := range [...][]session.Action{txn.Then, txn.Else} {
+		if !session.Writes(actions) {
+			for _, a := range actions {
+				j.mustRead(a.Key)
+			}
+		}
+	}
+	all := session.Txn{Then: slices.Concat(txn.Then, txn.Else, j.reads)}
+	j.forbidden = all.Forbidden(c.Charter(), c.Self)
+	if txn.IdempotencyKey != "" {
+		j.terms = wire.Sum(txn.Terms())
+	}
+	return j
+}
+
+func (j *judge) indexOf(key []byte) int {
+	return slices.IndexFunc(j.reads, func(a session.Action) bool { return bytes.Equal(a.Key, key) })
+}
+
+func (j *judge) mustRead(key []byte) {
+	if j.indexOf(key) < 0 {
+		j.reads = append(j.reads, session.Action{Kind: reference.Get, Key: key})
+	}
+}
+
+// never is a comparison that does not hold, so that a try takes its second branch. always is one that does. Neither needs the right to read.
+func never(key []byte) session.Compare { return session.Compare{Key: key, Relation: reference.Less} }
+func always(key []byte) session.Compare {
+	return session.Compare{Key: key, Relation: reference.NotEqual, Number: -1}
+}
+
+// label is a comparison that holds, and tells whoever reads the receipt for which of the caller's branches a try stands.
+func label(key []byte, branch session.Branch) session.Compare {
+	if branch == session.Else {
+		return session.Compare{Key: key, Relation: reference.NotEqual, Number: evidence.StandsForElse}
+	}
+	return session.Compare{Key: key, Relation: reference.NotEqual, Number: evidence.StandsForThen}
+}
+
+func (j *judge) begin() {
+	switch terms := j.Charter(); {
+	case j.txn.IdempotencyKey == "":
+		j.read(j.forbidden)
+	case terms.Rules() < charter.FourthRules:
+		j.beginChain()
+	case terms.At(0).Rules() < charter.FourthRules && j.needsClaim(): // a gateway of 13fd760d files none
+		j.joinChain(j.firstMemo(), j.beginWithOneMemo)
+	default:
+		j.beginWithOneMemo()
+	}
+}
+
+// reading returns the comparisons of a try that only reads.
+func (j *judge) reading() []session.Compare { return []session.Compare{never(j.reads[0].Key)} }
+
+// read makes the first try, unless the transaction has one memo.
+func (j *judge) read(notTaken []session.Action) {
+	j.try(j.reading(), notTaken, session.Then, func(r *session.TxnResult, err error) { j.take(session.Then, r, err) })
+}
+
+// try sends a transaction whose first branch stands for one of the caller's, and whose second reads.
+func (j *judge) try(compares []session.Compare, actions []session.Action, branch session.Branch, ended func(*session.TxnResult, error)) {
+	txn := j.withMemo(session.Txn{If: compares, Then: actions, Else: j.reads}, branch)
+	// A chain's tries must be those of 13fd760d, whose gateways may be sent a repeat.
+	isInChain := j.txn.IdempotencyKey != "" && !j.hasOneMemo
+	if isReading := compares[0].Relation == never(nil).Relation; !isReading && !isInChain && errors.Is(txn.Check(), session.ErrTooLarge) {
+		txn, ended = j.withMemo(session.Txn{If: compares, Then: actions}, branch), j.orReadAgain(ended)
+	}
+	labelled := txn
+	if labelled.If = append(slices.Clip(txn.If), label(compares[0].Key, branch)); labelled.Check() == nil {
+		txn = labelled
+	}
+	j.tries, j.triedAt = j.tries+1, j.Now()
+	j.Transact(txn, j.deadline, ended)
+}
+
+// orReadAgain is for a try that has no room to name its keys a second time, and so reads nothing if they have changed.
+func (j *judge) orReadAgain(ended func(*session.TxnResult, error)) func(*session.TxnResult, error) {
+	return func(r *session.TxnResult, err error) {
+		switch {
+		case err != nil || r.Branch != session.Else:
+			ended(r, err)
+		case j.hasOneMemo:
+			j.beginWithOneMemo()
+		default:
+			j.read(nil)
+		}
+	}
+}
+
+// take goes on from the outcome of a try at a branch.
+func (j *judge) take(branch session.Branch, r *session.TxnResult, err error) {
+	switch unread, isUnread := errors.AsType[*session.UnreadError](err); {
+	case isUnread && unread.Result.Branch == session.Then:
+		unread.Result.Branch = branch
+		j.done(nil, unread)
+	case isUnread:
+		j.done(nil, fmt.Errorf("%w (it compared values at revision %d, and they cannot be read again: %s)", unread.Unwrap(), unread.Result.Revision, unread.Reason.Error()))
+	case err != nil || r.Branch == session.Short:
+		j.done(r, err)
+	case r.Branch == session.Then:
+		r.Branch = branch
+		j.done(r, nil)
+	default:
+		j.choose(r)
+	}
+}
+
+// choose goes on from a try that has read the keys.
+func (j *judge) choose(r *session.TxnResult) {
+	read, branch, unchanged := r.Effects, session.Then, make([]session.Compare, 0, len(j.txn.If))
+	for _, compare := range j.txn.If {
+		found := &read[j.indexOf(compare.Key)]
+		if !compare.Holds(found) {
+			branch = session.Else
+		}
+		if j.indexOf(compare.Key) == len(unchanged) { // its first comparison
+			unchanged = append(unchanged, session.Compare{Key: compare.Key, Target: reference.FieldRevision, Number: int64(found.Revision)})
+		}
+	}
+	if j.txn.IdempotencyKey != "" && !j.hasOneMemo && j.lateAfter == 0 {
+		j.lateAfter = r.Revision + uint64(j.ChainLife)
+	}
+	if j.isLate(r.AnsweredAt()) { // so the next try only looks for its memo
+		unchanged[0] = never(unchanged[0].Key)
+	}
+	switch actions := j.txn.Actions(branch); {
+	case j.isLate(r.Revision):
+		j.done(nil, errLateInChain)
+	case !session.Writes(actions) && !j.hasOneMemo:
+		r.Branch, r.Effects = branch, make([]session.Effect, len(actions))
+		for i, a := range actions {
+			r.Effects[i] = read[j.indexOf(a.Key)]
+		}
+		j.done(r, nil)
+	case j.tries > 1 && j.deadline.Sub(j.Now()) < 4*j.Now().Sub(j.triedAt) && !r.Repeated: // a try that was still under way at the deadline would be in doubt
+		j.done(nil, errChanging)
+	default:
+		j.try(unchanged, actions, branch, func(r *session.TxnResult, err error) {
+			if j.hasOneMemo && isTurnedDown(err) { // another copy may just have taken the other branch
+				j.recallAny(err, session.Then, session.Else)
+			} else {
+				j.take(branch, r, err)
+			}
+		})
+	}
+}
