@@ -8,4 +8,4 @@
 
 **The fix.** Package `durable` does it once, for charters, evidence, keys, backups and exports. A link is followed, and its target is replaced whole.
 
-**Tests.** Those of `durable`, and `TestWriteFileFollowsALink`. None cuts the power.
+**Tests.** `TestAPowerCutUndoesNothing` keeps only what was synced. `TestWriteFileFollowsALink`.

@@ -16,6 +16,9 @@ import (
 // A crash can leave one behind, so whoever lists a folder should skip these.
 const TempPrefix = ".ledgerwatch-"
 
+// sync is a variable so that a test can see what a power cut would leave.
+var sync = (*os.File).Sync
+
 // WriteFile makes or replaces a file, whole or not at all. It gets exactly the mode perm.
 func WriteFile(path string, content []byte, perm fs.FileMode) error {
 	f, err := os.CreateTemp(filepath.Dir(path), TempPrefix+"*")
@@ -49,7 +52,7 @@ func CreateFile(path string, content []byte, perm fs.FileMode) error {
 // finish writes a file's content, syncs it and closes it.
 func finish(f *os.File, content []byte) error {
 	_, err := f.Write(content)
-	return errors.Join(err, f.Sync(), f.Close())
+	return errors.Join(err, sync(f), f.Close())
 }
 
 // Rename renames a file or folder, whose content the caller has synced.
@@ -87,7 +90,7 @@ func SyncDir(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(sync(dir), dir.Close())
 }
 
 // parent returns the folder that names path, even if path ends in a slash.

@@ -40,6 +40,8 @@ type bank struct {
 	Dealings
 	surprises []string // answers to readers that the documents do not allow
 	heard     []int64  // the revision that each watcher has reached
+
+	recoveredBy time.Duration // when every shard served again after a `recover`
 }
 
 // together runs some jobs until the function that it returns is called.

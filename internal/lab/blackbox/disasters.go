@@ -32,6 +32,9 @@ func (t *trial) recoverIfAsked() (signed bool) {
 
 // signRecover passes the amendment. It excuses only the writes that the scenario has taken from all three disks of a shard.
 func (t *trial) signRecover(change string) {
+	if t.bank != nil {
+		t.bank.excuseRevisionsUntil(trialTimeout)
+	}
 	t.draft(change)
 	t.sign(t.firmKeys(t.quorum()))
 	_, evicted, _ := strings.Cut(change, "--evict ")

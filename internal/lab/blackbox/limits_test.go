@@ -96,3 +96,25 @@ func TestThePeakNeedsBothItsRateAndItsServers(t *testing.T) {
 		}
 	}
 }
+
+// K40.
+func TestOnlyAnOldRevisionMayBeCompacted(t *testing.T) {
+	paid := &Attempt{Span: Span{Start: 20 * time.Second}, If: []Change{{}}, Outcome: wrote, Rev: 50}
+	for name, c := range map[string]struct {
+		at               int64
+		end, recoveredBy time.Duration
+		forgetful, want  bool
+	}{
+		"within the window":     {at: 50, end: 25 * time.Second, forgetful: true},
+		"beyond the window":     {at: 50, end: 29 * time.Second, forgetful: true, want: true},
+		"before a recovery":     {at: 49, end: 25 * time.Second, recoveredBy: 15 * time.Second, want: true},
+		"after a recovery":      {at: 50, end: 25 * time.Second, recoveredBy: 15 * time.Second},
+		"the present":           {end: 29 * time.Second, forgetful: true, recoveredBy: 15 * time.Second},
+		"with the usual window": {at: 1, end: time.Minute},
+	} {
+		b := &bank{Dealings: Dealings{Attempts: []*Attempt{paid}, Forgetful: c.forgetful}, recoveredBy: c.recoveredBy}
+		if got := b.mayBeCompacted(c.at, Span{Start: c.end - time.Second, End: c.end}); got != c.want {
+			t.Errorf("%s: %t", name, got)
+		}
+	}
+}

@@ -130,6 +130,7 @@ func shares(t *trial) {
 
 // othersAreServed rules on the calls since a time of the firms that do not flood.
 func (t *trial) othersAreServed(since time.Duration, flooders ...string) {
+	t.noPaymentFails(overloadFair, Span{Start: since, End: t.now()}, flooders...)
 	calls := slices.DeleteFunc(t.during(since, t.now()), func(c *Call) bool { return slices.Contains(flooders, c.Firm) })
 	failed := slices.DeleteFunc(slices.Clone(calls), (*Call).answered)
 	t.rule(overloadFair, len(failed) == 0, "%d of the other firms' %d calls failed %v", len(failed), len(calls), failed[:min(1, len(failed))])

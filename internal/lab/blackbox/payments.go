@@ -3,13 +3,15 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 )
 
 const (
-	usualPayments = 24               // a second
+	usualPayments = 24 // a second
+	shortWindow   = 8 * time.Second
 	lockLife      = 10 * time.Second // the documents say that a dead gateway's locks last for about two
 )
 
@@ -37,6 +39,9 @@ func paymentScenarios() []scenario {
 		{name: "busy", firms: 4, shards: 16, payments: 150, mix: mix{100, true}, script: crashes},
 		{name: "crash", firms: 4, shards: 4, script: crashes},
 		{name: "rights", firms: 4, shards: 4, script: rights},
+		{name: "graceful", script: graceful},
+		{name: "failover", script: failover},
+		{name: "firms", firms: 4, shards: 8, flags: "--rules 3", seatsChange: true, script: firmJoinsAndLeaves},
 	}
 	for i := range all {
 		all[i].name, all[i].payments = "pay-"+all[i].name, max(all[i].payments, usualPayments)
@@ -61,7 +66,7 @@ func crashes(t *trial) {
 // compaction keeps values so briefly that readers meet the end of the window, and watchers that rest fall behind it.
 // They may be told so, but must be told nothing false.
 func compaction(t *trial) {
-	t.amend("set-term history-window 8s")
+	t.amend(fmt.Sprint("set-term history-window ", shortWindow))
 	t.reach("an old revision is compacted", func() bool {
 		_, _, err := t.lastGateway().rangeByHTTP(t.ctx, accountPrefix, t.bank.Opening[0].Rev, 1000)
 		return errors.Is(err, errCompacted)

@@ -17,11 +17,12 @@ var doors = []string{"http", "etcd"}
 // look times a call that fills in a reading, and keeps that if it is answered.
 func (b *bank) look(g *gateway, r *Reading, call func() error) error {
 	r.Span = Span{Firm: g.Firm, Start: b.t.now()}
+	asked := r.Rev
 	err := call()
 	if r.End = b.t.now(); err == nil {
 		b.keepReading(r)
 	}
-	b.consider(r.String(), err)
+	b.consider(r.String(), r.Start, asked, err)
 	return err
 }
 
@@ -31,13 +32,34 @@ func (b *bank) keepReading(r *Reading) {
 	b.Readings = append(b.Readings, r)
 }
 
-// consider keeps an error that no fault explains. Most trials are shorter than the history window, so that only a `recover` compacts.
-func (b *bank) consider(call string, err error) {
-	if errors.Is(err, errOdd) || errors.Is(err, errCompacted) && !b.t.manyDisks && !b.Forgetful {
-		b.mu.Lock()
-		defer b.mu.Unlock()
+// consider keeps an error that no fault explains. The call asked for a revision, or with 0 for the present.
+func (b *bank) consider(call string, began time.Duration, at int64, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if errors.Is(err, errOdd) || errors.Is(err, errCompacted) && !b.mayBeCompacted(at, Span{Start: began, End: b.t.now()}) {
 		b.surprises = append(b.surprises, fmt.Sprint(call, ": ", err))
 	}
+}
+
+// mayBeCompacted reports whether a revision can have been older than the history window, or than a recovery, when a call ended.
+// It is no older than the start of any payment at or below it.
+func (b *bank) mayBeCompacted(at int64, call Span) bool {
+	since := call.Start
+	if at != 0 {
+		since = 0
+		for _, a := range b.Attempts {
+			if a.Outcome == wrote && a.If != nil && a.Rev <= at { // one with no comparison may be a repeat
+				since = max(since, a.Start)
+			}
+		}
+	}
+	return since < b.recoveredBy || b.Forgetful && call.End-since > shortWindow-time.Second
+}
+
+func (b *bank) excuseRevisionsUntil(recoveredBy time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.recoveredBy = recoveredBy
 }
 
 // recent returns an attempt that has ended, and mostly one of the very last.
@@ -73,7 +95,7 @@ func (b *bank) read(_ int, rng *rand.Rand) {
 }
 
 func (b *bank) get(g *gateway, door, key string, at int64) {
-	r := &Reading{What: door + " get", Keys: []string{key}, Fresh: at == 0}
+	r := &Reading{What: door + " get", Keys: []string{key}, Rev: at, Fresh: at == 0}
 	_ = b.look(g, r, func() (err error) {
 		if door == "etcd" {
 			r.Rev, r.Records, err = g.rangeByEtcd(b.t.ctx, key, "", at, 0)
@@ -87,7 +109,7 @@ func (b *bank) get(g *gateway, door, key string, at int64) {
 }
 
 func (b *bank) listAt(g *gateway, door, prefix string, at int64, limit int) {
-	r := &Reading{What: door + " range", Prefix: prefix, Fresh: at == 0}
+	r := &Reading{What: door + " range", Prefix: prefix, Rev: at, Fresh: at == 0}
 	_ = b.look(g, r, func() (err error) {
 		if door == "etcd" {
 			r.Rev, r.Records, err = g.rangeByEtcd(b.t.ctx, prefix, endOf(prefix), at, limit)
@@ -196,7 +218,7 @@ func (b *bank) watcher(number int, door, prefix string) func(context.Context, *r
 				f.Batches, b.heard[number] = append(f.Batches, batch), batch.Rev
 			})
 			cancel()
-			if b.consider(door+" watch", err); !errors.Is(err, errCompacted) {
+			if b.consider(door+" watch", 0, f.through(), err); !errors.Is(err, errCompacted) {
 				continue
 			}
 			if cut, err := b.snapshot(g); err == nil {
@@ -212,7 +234,7 @@ func (b *bank) glance(running context.Context, rng *rand.Rand) {
 	for sleep(running, 300*time.Millisecond) {
 		g, f, start := pick(rng, b.t.gateways), &Feed{Door: pick(rng, doors), Prefix: bankPrefix}, b.t.now()
 		stint, cancel := context.WithTimeout(running, 1500*time.Millisecond)
-		b.consider(f.Door+" watch from now", g.watch(stint, f.Door, f.Prefix, 0, func(batch Batch) {
+		b.consider(f.Door+" watch from now", start, 0, g.watch(stint, f.Door, f.Prefix, 0, func(batch Batch) {
 			if f.Batches = append(f.Batches, batch); len(f.Batches) == 1 {
 				f.After = batch.Rev
 				b.keepFeed(f)

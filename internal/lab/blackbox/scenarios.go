@@ -110,6 +110,12 @@ func scenarios(lies []behaviour) []scenario {
 		{name: "memory", cores: 3, firms: 4, shards: 8, flags: fmt.Sprint("--memory-mib ", leastMemoryMiB), disks: catchesUp, script: outgrowMemory},
 		{name: "steady", cores: 6, firms: 8, shards: 16, flags: "--retention 5s", mix: mix{3000, true}, script: steady},
 	}
+	for _, s := range loads {
+		if slices.Contains([]string{"surge", "overload", "steady"}, s.name) {
+			s.name, s.payments = "pay-"+s.name, usualPayments
+			loads = append(loads, s)
+		}
+	}
 	return slices.Concat(loads, drawnStorms(), paymentScenarios(), all, rogueScenarios(lies), plots())
 }
 

@@ -47,6 +47,9 @@ func (t *trial) recovery() {
 	}
 	if t.manyDisks && t.recoverIfAsked() {
 		serves = recoverMends
+		if t.bank != nil {
+			t.bank.excuseRevisionsUntil(t.now())
+		}
 	}
 	began := t.now()
 	t.pass(3)
@@ -123,5 +126,19 @@ func (t *trial) noneFails(p promise, since, slowest time.Duration) {
 			}
 		}
 	}
+	t.noPaymentFails(p, Span{Start: since, End: until})
 	t.rule(p, true, "the slowest call took %.1f s", worst.Seconds())
+}
+
+// noPaymentFails rules on the payments that began in some time, but for those of some firms.
+func (t *trial) noPaymentFails(p promise, during Span, but ...string) {
+	if t.bank == nil {
+		return
+	}
+	t.bank.mu.Lock()
+	defer t.bank.mu.Unlock()
+	failed := slices.DeleteFunc(slices.Clone(t.bank.Attempts), func(a *Attempt) bool {
+		return a.answered() || a.Start < during.Start || a.Start > during.End || slices.Contains(but, a.Firm)
+	})
+	t.rule(p, len(failed) == 0, "%d of %d payments failed %v", len(failed), len(t.bank.Attempts), failed[:min(1, len(failed))])
 }

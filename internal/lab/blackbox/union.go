@@ -113,12 +113,13 @@ func (t *trial) pass(seconds float64) {
 
 // within reports whether a condition comes to hold in time.
 func (t *trial) within(limit time.Duration, holds func() bool) bool {
-	for end := t.now() + limit; !holds(); t.pass(0.25) {
+	end := t.now() + limit
+	for ; !holds(); t.pass(0.25) {
 		if t.now() > end {
 			return false
 		}
 	}
-	return true
+	return t.now() <= end
 }
 
 // say runs a command of ledgerwatch that has to succeed, and returns what it printed.
