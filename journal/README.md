@@ -240,14 +240,14 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2444-memos-that-never-expire.md](bug-h2444-memos-that-never-expire.md): a leap of the clock now ages memos by a minute.
 - [bug-l2445-a-recover-that-is-dated-early.md](bug-l2445-a-recover-that-is-dated-early.md): whether a vote may be lost went by the drafter's clock.
 - [bug-l2500-repeats-across-the-switch.md](bug-l2500-repeats-across-the-switch.md): a repeat missed the memo of a copy that went by other rules, rights or programs.
-- [the-unions-time.md](the-unions-time.md): why all shards go by the middle one of the firms' clocks.
+- [the-unions-time.md](the-unions-time.md): what rests on clocks, and why the time runs by timers.
 - [bug-w2940-servers-disagree-on-the-time.md](bug-w2940-servers-disagree-on-the-time.md): a few clocks made the union's time (also H2941, W2942, L2943).
 - [bug-l3000-a-restart-lets-a-shard-leap.md](bug-l3000-a-restart-lets-a-shard-leap.md): one restart handed a shard to three fast clocks.
-- [bug-l3002-half-of-the-clocks-slow.md](bug-l3002-half-of-the-clocks-slow.md): before rules 4, two slow firms of four or five let repeats pay twice (open).
-- [bug-w3003-time-steps-back.md](bug-w3003-time-steps-back.md): the union's time steps back when a right clock returns (open).
+- [bug-l3002-half-of-the-clocks-slow.md](bug-l3002-half-of-the-clocks-slow.md): before rules 4, two slow firms of four or five let repeats pay twice.
+- [bug-w3003-time-steps-back.md](bug-w3003-time-steps-back.md): the union's time stepped back when a right clock returned.
 - [bug-a2763-a-proven-claimer-keeps-its-seat.md](bug-a2763-a-proven-claimer-keeps-its-seat.md): an older program cannot read the proof of a false claim (open).
-- [bug-h3040-a-time-that-not-all-members-have.md](bug-h3040-a-time-that-not-all-members-have.md): a time without a majority only holds shards back (also W3041, L3005, H3001).
-- [bug-w3043-h3045-several-wrong-clocks.md](bug-w3043-h3045-several-wrong-clocks.md): open; with no majority, two wrong clocks reorder writes.
+- [bug-h3040-a-time-that-not-all-members-have.md](bug-h3040-a-time-that-not-all-members-have.md): a restarted member lacked the others' time (also W3041, L3005, H3001).
+- [bug-w3043-h3045-several-wrong-clocks.md](bug-w3043-h3045-several-wrong-clocks.md): with no majority, two wrong clocks reordered writes.
 - [bug-w2621-two-fast-clocks.md](bug-w2621-two-fast-clocks.md): two fast clocks put a shard's writes after later ones.
 - [bug-h2800-forwarded-call-forgotten.md](bug-h2800-forwarded-call-forgotten.md): a follower forgot the call that its leader ignored.
 - [bug-w3100-denied-read-of-the-past.md](bug-w3100-denied-read-of-the-past.md): a repeat whose read at a revision was denied heard "no effect".
@@ -451,7 +451,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-k23-one-firm-slows-others.md](bug-k23-one-firm-slows-others.md): open; one firm can slow others, with no proof.
 - [bug-k22-clocks-apart-refuse-transactions.md](bug-k22-clocks-apart-refuse-transactions.md): clocks that were apart had transactions refused.
 - [bug-h2015-tag-stalls-on-other-shard.md](bug-h2015-tag-stalls-on-other-shard.md): reading within a tag stopped when another shard did. Fixed under rules 4.
-- [bug-h2016-a-clock-in-the-future.md](bug-h2016-a-clock-in-the-future.md): partly open: a shard's clock in the future stops transactions.
+- [bug-h2016-a-clock-in-the-future.md](bug-h2016-a-clock-in-the-future.md): a shard's clock in the future stopped transactions.
 - [bug-h2207-rights-of-one-branch.md](bug-h2207-rights-of-one-branch.md): the first try carries a forbidden action, to be denied.
 - [bug-h2030-a-drafters-fast-clock.md](bug-h2030-a-drafters-fast-clock.md): a drafter's fast clock stopped payments and listings.
 - [bug-h2063-councillor-stops-voting.md](bug-h2063-councillor-stops-voting.md): a failure of the library's disk ends the process.

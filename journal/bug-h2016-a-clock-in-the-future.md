@@ -1,6 +1,6 @@
 # H2016: one shard's clock in the future stops transactions
 
-> **Current.** Fixed, unless most firms' clocks run ahead.
+> **Current.** Fixed. So is H3004, in which the fast clocks were most of the timekeepers.
 
 **Found by** an independent, model-run test of other stores' public reports.
 
@@ -8,8 +8,6 @@
 
 **Cause.** A shard's clock never goes back. Fresh revisions and deadlines follow the highest shard, and `status` compares only servers' clocks.
 
-**Fix.** All shards go by [the union's time](the-unions-time.md).
+**Fix.** All shards go by [the union's time](the-unions-time.md). If most clocks take that ahead, it runs on from there, and so do payments. Under rules 4 nothing expires by it.
 
-**Left.** If that itself has run ahead, revisions cannot go back, and it shows as before. A time that never falls would keep a union ahead for good after one mistake, and was not tried.
-
-**Tests.** `TestPaymentsGoOnOnceClocksThatRanAheadAreRight`. `TestPaymentsGoOnOnceMostClocksAreSetBack` is marked.
+**Tests.** `TestPaymentsGoOnOnceClocksThatRanAheadAreRight`, `TestPaymentsGoOnOnceMostClocksAreSetBack`.

@@ -1,6 +1,6 @@
 # H3040, W3041 and L3005: a time that only some members had
 
-> **Current.** Fixed. H3001 is open.
+> **Current.** Fixed, and so is H3001.
 
 **Found by** two independent, model-run tests of [L3000's fix](bug-l3000-a-restart-lets-a-shard-leap.md).
 
@@ -9,8 +9,8 @@ And any amendment brought L3000 back (L3005, also found as L3042).
 
 **Cause.** Two members went by a time that had lost its majority. The third had restarted, did not know it, and refused their entries. An amendment made every server forget that time.
 
-**Fix.** Such a time is used only if the members' own would be over a second ahead of it. Any member takes an earlier time than its own. It outlasts amendments.
+**The first fix** used such a time only to hold a shard back. Its clock then stood still behind the slow one, so payments and listings failed, as at 13fd760d (H3001).
 
-**H3001.** In that state the shards' clocks stand still behind the slow one, so payments and listings fail, as at 13fd760d. Going by the other two clocks is what caused H3040, and would let a rogue and one fast clock take a shard ahead.
+**Fix.** A server that restarts learns [the union's time](the-unions-time.md) from the others' pings.
 
-**Tests.** `TestAServerThatRestartsWithASlowClockBesideADeadFirmStopsNoShard` and `TestOneServersAbsenceHandsNoShardToFastClocks`. `TestAShardsClockGoesOnBesideASlowClockAndADeadFirm` is expected to fail.
+**Tests.** `TestAServerThatRestartsWithASlowClockBesideADeadFirmStopsNoShard` and `TestOneServersAbsenceHandsNoShardToFastClocks`. `TestAShardsClockGoesOnBesideASlowClockAndADeadFirm` is for H3001.

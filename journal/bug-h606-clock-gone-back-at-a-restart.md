@@ -11,3 +11,5 @@ The simulator then found the same stall with no restart, after all three clocks 
 To go by the ledger's own time would let a rogue move the shard's clock on with each closing.
 
 **Test.** `TestAMemberWhoseClockHasGoneBackStillCloses`.
+
+Members now go by [the union's time](the-unions-time.md) and not by their wall clocks, so the guard against those is deleted. Its test stays.

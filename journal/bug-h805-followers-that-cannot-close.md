@@ -9,3 +9,5 @@ Taking them would have put the shard's clock an hour ahead for good, and transac
 stop an honest one from vouching. So a follower now leaves an entry that is over 2 s ahead of some other server's clock, unless two others bear it out.
 
 **Test.** `TestAFollowerWhoseClockIsAheadTakesNoSuchTimeFromARogue`. It replaces a test of that seed, whose story any change shifted.
+
+Members now go by [the union's time](the-unions-time.md) and not by their wall clocks, so the guard against those is deleted. Its test stays.

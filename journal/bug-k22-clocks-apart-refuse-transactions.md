@@ -1,6 +1,6 @@
 # K22: clocks that are apart have transactions refused
 
-> **Current.** Fixed while most of the firms' clocks run and agree.
+> **Current.** Fixed.
 
 **Found by** [the check of payments from outside](payments-from-outside.md).
 

@@ -1,6 +1,6 @@
 # K4: with one slow clock, STM missed acknowledged writes
 
-> **Current.** Fixed while most of the firms' clocks run and agree.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of the documented limits.
 

@@ -1,6 +1,6 @@
 # L3000: one restart handed a shard to three fast clocks
 
-> **Current.** Fixed, unless a member starts, or all are cut off, while no majority agrees.
+> **Current.** Fixed, and so is L3044.
 
 **Found by** an independent, model-run test of [the union's time](the-unions-time.md).
 
@@ -8,10 +8,8 @@
 
 **Cause.** [The second version](bug-w2940-servers-disagree-on-the-time.md) dropped the union's time the moment that it lacked a majority.
 
-**Fix.** A server keeps that time going while two firms' weight bears it out.
+**The first fix** kept that time going in memory. The three still leapt if one of them started meanwhile, or all were cut off (L3044).
 
-**Left.** A server that starts meanwhile has none. Its shards go by their members, so that they serve. Three fast members then leap as at 13fd760d, and before rules 4 two firms' slow clocks can let repeats apply (L3002).
+**Fix.** No shard goes by its members' clocks any more, but only by [the union's time](the-unions-time.md), which outlasts restarts and cuts.
 
-The same test found that fast timekeepers suffice, though they are a minority of each firm's servers (H3004). That is H2016.
-
-**Tests.** `TestOneServersAbsenceHandsNoShardToFastClocks`. `TestFastClocksThatStartFirstTakeNoShardAhead` is expected to fail.
+**Tests.** `TestOneServersAbsenceHandsNoShardToFastClocks`, `TestFastClocksThatStartFirstTakeNoShardAhead`.

@@ -1,6 +1,6 @@
 # W2202: beside a slow clock, adds are not strictly serializable
 
-> **Current.** Fixed while most of the firms' clocks run and agree.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of the core.
 

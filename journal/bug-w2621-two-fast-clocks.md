@@ -1,6 +1,6 @@
 # W2621: two fast clocks put a shard's writes after later ones
 
-> **Current.** Fixed while most of the firms' clocks run and agree.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of the fixes to transactions.
 

@@ -14,10 +14,9 @@
 **Fix.** The charter says whose clocks count. There is one weighted middle, which needs a majority of all of them. No write is refused for it, and the guard for memos goes by the time that the entry will have.
 Two slow members then still kept replacing the third, until their shard stalled. So only two members with right clocks now complain of a wrong one.
 
-**Cost.** Without that majority, writes go on as before, and may be out of order between shards.
+That version has [since been replaced](the-unions-time.md).
 
 **Left.** With 24 clocks spread over 80 ms, 1 of 1,658 such reads still missed a put, and 4 of 613 on crowded cores, by up to 1 ms. It had been 170 of 903.
 We believe that the cause is the varying delay of the middle clock's pings, which on one machine can exceed a write's. `TestRevisionsKeepTheirOrderThoughALeaderHearsAllClocksLate` is marked, and shows that late pings can do it.
-A restart can also step the middle back. With 2 of 5 clocks 150 ms fast, reads then missed puts by up to 85 ms (W3003). No fix was tried.
 
 **Tests.** `TestAFewSlowServersMoveNoShardsTime`, `TestARestartedServerHasTheSameTimeAsTheOthers`, `TestWritesGoOnBesideASlowClockAndADeadFirm`.

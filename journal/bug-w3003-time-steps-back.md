@@ -1,6 +1,6 @@
 # W3003: the union's time steps back when a right clock returns
 
-> **Current.** Open.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of [the union's time](the-unions-time.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** The time is the middle one of the clocks that are heard. That is a fast one while the server is away. It falls when the server returns, and each of the others hears of that at its own moment.
 
-**Fix.** None was tried.
+**Fix.** A timekeeper that is not heard counts as early, and [the union's time](the-unions-time.md) runs on by timers meanwhile. After a step, receipts wait until all have heard of it.
 
-**Test.** `TestRevisionsKeepTheirOrderWhenARightClockReturns` is marked.
+**Test.** `TestRevisionsKeepTheirOrderWhenARightClockReturns`.

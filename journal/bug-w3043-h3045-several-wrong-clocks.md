@@ -1,6 +1,6 @@
 # W3043 and H3045: several wrong clocks, and no majority
 
-> **Current.** Open. 13fd760d has neither.
+> **Current.** Fixed. 13fd760d has neither.
 
 **Found by** an independent, model-run test of [the union's time](the-unions-time.md). The causes are from reading.
 
@@ -10,8 +10,6 @@ With no majority a shard goes by its members' middle clock, but at most a second
 **H3045.** Six firms' clocks were 10 s slow, and one firm died. Three were set right, and one of those restarted. Their shard then kept changing epochs.
 The restarted member stamps the true time, and the other two refuse that, as they carry on the slow one.
 
-**Not tried.** With no majority, shards could go by their slowest clock, as at 13fd760d. That would bring back K4 there for one slow clock.
+**Fix.** Both rules for the lack of a majority are deleted. All servers carry on [the union's time](the-unions-time.md), and tell it to one that restarts.
 
-**Why the union's time stays.** Without it one slow clock gives wrong answers, with every firm up. These need two wrong clocks or more, and a server down.
-
-**Tests.** `TestRevisionsKeepTheirOrderBesideTwoFastClocksOfFour` and `TestEpochsStayOnceAShardsSlowClocksAreSetRight` are expected to fail.
+**Tests.** `TestRevisionsKeepTheirOrderBesideTwoFastClocksOfFour` and `TestEpochsStayOnceAShardsSlowClocksAreSetRight`.

@@ -1358,3 +1358,7 @@ These are the verdicts of an independent, model-run review, through 924a7629. It
 
 **Not yet judged.** The two tests of H1762 called methods that [are gone](overload-is-demand.md). They now play the same pauses on a queue, and demand that no call is refused. The entrance's tests call `Came` and `Sheds` in place of `Admit`, with no assertion changed.
 **With the fixes of H2015 and L3120.** `TestTwoCopiesOfAnImportsDeleteLeaveRoomForTheNextPut` plays a second copy by hand, whose mark now names its series. `TestATagIsReadWhileAnotherShardIsStopped` lost its mark and was rewritten, with a twin for earlier rules. `TestNoStateFramesOrFailsTheServerThatFillsFromIt` tries more claims.
+
+**The union's time, not yet judged.** `TestARepeatAppliesOnceThoughAMembersClockWasADayBehind` waits for the shard's leap, and not for the slow member's replacement, which no longer happens.
+`TestARepeatAppliesOnceThoughTwoClocksWereADayBehind` starts the other firms before the repeat, since three of seven no longer make a leap. Both still demand one payment.
+Of two tests that were marked, L3002's now demands the refusal and one payment, and H2016's client makes a put before it pays.

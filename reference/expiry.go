@@ -34,6 +34,8 @@ type Expiry struct {
 	// The most by which a version was late: of those left since the clock was at turned, and of the unexpired ones before.
 	late, earlier uint64
 	turned        Time
+	// The clock has leapt by so much since the oldest unexpired version was replaced, and last landed then.
+	leapt, landed uint64
 }
 
 var expiryKey = kindHeader.mark(wire.Hash{1})
@@ -52,7 +54,11 @@ func parseExpiry(item []byte, h *header, clock Time) Expiry {
 	}
 	r := wire.NewReader(item)
 	next := func() uint64 { return r.UintBelow(EndOfTime) } // an invented root could have any numbers, so none is malformed
-	return Expiry{Horizon{next(), next()}, true, Time(next()), next(), next(), Time(next())}
+	x := Expiry{Horizon{next(), next()}, true, Time(next()), next(), next(), Time(next()), 0, 0}
+	if len(r.Rest()) > 0 {
+		x.leapt, x.landed = next(), next()
+	}
+	return x
 }
 
 // ExpiryUnder reads that of the state under a root.
@@ -74,12 +80,27 @@ func (m *Machine) moveHorizon() {
 	if x.late = max(x.late, m.late); uint64(x.turned) < HorizonBy(limits, now, 0).Versions {
 		x.late, x.earlier, x.turned = 0, x.late, now
 	}
+	if now.Sub(m.began) > longestStep && m.began != 0 && m.header.newest.Revision != 0 {
+		x.leapt, x.landed = min(x.leapt+uint64(now-m.began), uint64(now)), uint64(now)
+	}
 	due := HorizonBy(limits, now, x.Lateness())
+	due = Horizon{x.lessLeaps(due.Values), x.lessLeaps(due.Versions)}
 	due.Versions = min(due.Versions, uint64(m.Settled())) // what is unfinished may be later still
 	due = due.Max(x.Horizon)
 	var item []byte
 	for _, n := range []uint64{due.Values, due.Versions, uint64(x.Since), x.late, x.earlier, uint64(x.turned)} {
 		item = wire.AppendUint(item, n)
 	}
+	if due.Versions < x.landed {
+		item = wire.AppendUint(wire.AppendUint(item, x.leapt), x.landed)
+	}
 	m.state.set(expiryKey, item)
+}
+
+// lessLeaps holds a horizon back. The ledger cannot tell an outage from clocks that were or are wrong, so a leap ages nothing.
+func (x *Expiry) lessLeaps(horizon uint64) uint64 {
+	if horizon >= x.landed {
+		return horizon
+	}
+	return horizon - min(horizon, x.leapt)
 }

@@ -184,7 +184,12 @@ type Ping struct {
 	// Started is when the process began, by the clock as it now stands. So it moves only if that is set. If it is 0, it is left out with what follows.
 	Started reference.Time
 	Seldom  bool // the next may not come for policy.SeldomEvery
+	// Ahead is how far the union's time, as the sender announces it, is ahead of Clock. It is nil before [ProtocolWithTime].
+	Ahead *time.Duration
 }
+
+// ProtocolWithTime is the first in which a [Ping] announces the union's time.
+const ProtocolWithTime = 7
 
 func (*Ping) kind() kind { return kindPing }
 
@@ -192,6 +197,9 @@ func (f *Ping) append(b []byte, _ *coder) []byte {
 	b = wire.AppendCount(wire.AppendUint(b, f.Clock), f.Charter)
 	if b = f.Newest.Append(wire.AppendUint(wire.AppendBool(b, f.Leaving), uint64(f.SyncTime.Milliseconds()))); f.Started != 0 {
 		b = wire.AppendBool(wire.AppendUint(b, f.Started), f.Seldom)
+		if f.Ahead != nil {
+			b = wire.AppendInt(b, int64(*f.Ahead))
+		}
 	}
 	return b
 }
@@ -207,6 +215,12 @@ func (f *Ping) read(r *wire.Reader, c *coder) {
 	}
 	if f.Started, f.Seldom = reference.Time(r.UintBelow(1<<61)), r.Bool(); f.Started == 0 {
 		r.Fail("a time that should have been left out")
+	}
+	if len(r.Rest()) == 0 {
+		return
+	}
+	if f.Ahead = new(time.Duration(r.Int())); f.Ahead.Abs() >= reference.EndOfTime {
+		r.Fail("a time beyond the end of time")
 	}
 }
 

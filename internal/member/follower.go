@@ -97,7 +97,7 @@ func (f *follower) step() {
 	for ; taken < len(f.offers); taken++ {
 		e := f.offers[taken].entry
 		opensEpoch := e.Before() == f.m.epoch.Base && len(e.Requests) == 0
-		if !f.hasServed && !opensEpoch || !f.isInReach() || !f.m.srv.HasLease() || !f.m.mayTake(e) || f.isAheadOfOthers(e.Time) {
+		if !f.hasServed && !opensEpoch || !f.isInReach() || !f.m.srv.HasLease() || !f.m.mayTake(e) {
 			break
 		}
 		if f.waitsForDisk(f.offers[taken:]) {
@@ -137,29 +137,6 @@ func (f *follower) waitsForDisk(offers []offer) bool {
 		bytes += offers[i].entry.Size()
 	}
 	return bytes <= readingBytes
-}
-
-// isAheadOfOthers reports whether a time is too far ahead of some other server's clock, and no two of them bear it out.
-//
-// Attack: a rogue leader gives a follower whose clock is a day ahead an entry with that time. The follower then owes it to every base,
-// and the other follower will not take it for a day. Defence: of two servers one is honest, and a rogue alone cannot make a true time look wrong.
-func (f *follower) isAheadOfOthers(t reference.Time) (isDoubted bool) {
-	if t <= f.m.srv.unionTime()+reference.Time(clockLead) {
-		return false
-	}
-	now, borneOut := f.m.srv.Now(), 0
-	for _, p := range f.m.standing.places {
-		switch {
-		case p.peer == nil || p.peer.Clock(now) == 0:
-		case t > p.peer.Clock(now)+reference.Time(clockLag):
-			isDoubted = true
-		default:
-			if borneOut++; borneOut == 2 {
-				return false
-			}
-		}
-	}
-	return isDoubted
 }
 
 func (f *follower) take(o *offer) {

@@ -8,7 +8,6 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/policy"
 	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
@@ -47,21 +46,7 @@ func (m *Member) mayTake(e *reference.Entry) bool {
 	if e.Time == 0 {
 		return e.Before() != m.epoch.Base
 	}
-	return e.Era == m.epoch.Era && e.Time <= m.latestTime() && e.KnownTo(m.srv.Checker.Charter())
-}
-
-// latestTime returns the latest that an entry may have. The leader has gone by what this server's clock showed in the epoch.
-// So if that has since been set back, a closer goes by what it showed before.
-func (m *Member) latestTime() reference.Time {
-	latest := max(m.clock(), membersTime(m.seatClocks()))
-	if union := m.srv.unionTime(); union != 0 { // which late pings make seem earlier
-		latest = min(max(latest, union), union+reference.Time(policy.OverruledBy))
-	}
-	latest += reference.Time(clockLead)
-	if m.state == Stopped && m.highestClock > latest {
-		return m.highestClock + reference.Time(closesWithin)
-	}
-	return latest
+	return e.Era == m.epoch.Era && e.Time <= m.srv.Time().Announced+reference.Time(clockLead) && e.KnownTo(m.srv.Checker.Charter())
 }
 
 // runNext runs the next entry, if the records have reached it and the batch has room.

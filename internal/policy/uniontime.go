@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -9,33 +10,59 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-// OverruledBy is how far apart two clocks may be, and still bear each other out.
-const OverruledBy = time.Second
-
 const (
 	// A firm's first keepersEach servers are timekeepers. They share firmWeight, which any number of them divides.
 	keepersEach, firmWeight = 4, 12
-	// reckonEvery is how often the time is worked out afresh.
-	reckonEvery = 20 * time.Millisecond
+	// unheard is below every offset.
+	unheard = offset(math.MinInt64 / 4)
 )
 
-// A UnionClock gives the union's time: the middle one of the timekeepers' clocks. Every server listens to the same ones, whatever its own shows.
-// So revisions follow real time across shards that have no member in common (journal/the-unions-time.md).
+// A UnionClock keeps the union's time, from which revisions come (journal/the-unions-time.md).
 //
-// Attack: a rogue, beside a few wrong clocks, takes every shard into the past or the future while others are down.
-// Defence: each firm has the same weight, and a time is taken up only if over half of all weight, heard or not, bears it out.
+// That time runs by the server's timer, and goes on after a restart from where it stood. So it needs no wall clock, and setting one back changes nothing.
+// A server *announces* a later time only if most firms' clocks have passed it, or more firms announce it than can be rogues.
+// It *agrees* to a time that so many announce, since all who hear them will soon have it too.
+// One that is not heard counts as early, so no absence or cut can take the time ahead.
 type UnionClock struct {
-	keepers  []timekeeper
-	needed   int // the weight that must be exceeded
-	time     reference.Time
-	at       time.Duration // when that was the time
-	isAgreed bool          // by a majority, then
+	keepers      []timekeeper
+	half, rogues int // the weights of half of the firms, and of as many as may be rogues
+
+	announced, agreed offset
+	at                time.Duration // when those were worked out
+	isBorneOut        bool
+	doubt             time.Duration
+	isConfirmed       bool // most clocks have been heard not to be ahead
+	isNew             bool // the server had kept no time
+	listensUntil      time.Duration
+
+	// What only this server announces is given up at each review, for the highest offset that was borne out since the one before.
+	highest    offset
+	reviewedAt time.Duration
+	// recent has the lowest agreed offset of each of the last pings' intervals, which together cover [SpreadsWithin].
+	recent [SpreadsWithin/PingEvery + 1]offset
+}
+
+// An offset is a time less the server's timer. So it stays the same while both run.
+type offset time.Duration
+
+func offsetOf(t reference.Time, now time.Duration) offset { return offset(time.Duration(t) - now) }
+
+func (o offset) at(now time.Duration) reference.Time {
+	return reference.Time(min(max(time.Duration(o)+now, 1), reference.EndOfTime-1))
 }
 
 type timekeeper struct {
 	peer   *Peer // nil for this server
 	weight int
-	shows  reference.Time
+	shows  offset
+}
+
+// Resume begins with the time that the server had when it last synced, or 0.
+func (u *UnionClock) Resume(kept reference.Time, now time.Duration) {
+	o := offsetOf(kept, now)
+	u.announced, u.agreed = o, o
+	u.takeAsSpread()
+	u.highest, u.reviewedAt, u.isNew, u.listensUntil = o, now, kept == 0, now+SpreadsWithin
 }
 
 // Follow has a server watch the timekeepers of a charter.
@@ -48,7 +75,8 @@ func (u *UnionClock) Follow(c *charter.Charter, self charter.ID, peers *Peers, n
 			chosen = append(chosen, id)
 		}
 	}
-	u.keepers, u.needed = nil, max(len(counts)*firmWeight/2, (charter.Seats-1)*firmWeight)
+	firms := max(len(counts), charter.Seats+1)
+	u.keepers, u.half, u.rogues = nil, firms*firmWeight/2, (firms-1)/3*firmWeight
 	for _, id := range chosen {
 		k := timekeeper{weight: firmWeight / counts[c.Member(id).Firm]}
 		if id != self {
@@ -58,72 +86,116 @@ func (u *UnionClock) Follow(c *charter.Charter, self charter.ID, peers *Peers, n
 	}
 }
 
-// IsAgreed reports whether a majority bore out the time that was last given. If not, another server may have none.
-func (u *UnionClock) IsAgreed() bool { return u.isAgreed }
+// A Reading is what a [UnionClock] shows at one moment.
+type Reading struct {
+	// Announced is the time that the server tells others, and up to which it takes entries.
+	Announced reference.Time
+	// Agreed is the time that it gives entries. Unless that IsBorneOut by those who are heard now, a server that has restarted may lack it.
+	Agreed     reference.Time
+	IsBorneOut bool
+	// IsListening says that the server has only just started, and may yet hear of a later time.
+	IsListening bool
+	// Spread is a time to which every server that hears the timekeepers agrees by now.
+	Spread reference.Time
+	// Doubt is by how much the time may yet leap because the union was down: two firms' clocks are so far ahead, and no majority has gainsaid them.
+	Doubt time.Duration
+}
 
-// Time returns the union's time, given this server's own, or 0 if too few clocks are heard to agree.
-func (u *UnionClock) Time(own reference.Time, now time.Duration) reference.Time {
+// Read takes the server's wall clock and timer. Call it several times a second.
+func (u *UnionClock) Read(wall reference.Time, now time.Duration) Reading {
 	if now-u.at >= reckonEvery {
-		u.reckon(u.heard(own, now), now)
+		u.reckon(offsetOf(wall, now), now)
 	}
-	if u.time == 0 {
-		return 0
-	}
-	return u.time + reference.Time(now-u.at)
+	return Reading{u.announced.at(now), u.agreed.at(now), u.isBorneOut, now < u.listensUntil, slices.Min(u.recent[:]).at(now + negligibleStep), u.doubt}
 }
 
-// heard returns the timekeepers that are not silent, the earliest first.
-func (u *UnionClock) heard(own reference.Time, now time.Duration) []timekeeper {
-	heard := make([]timekeeper, 0, len(u.keepers))
-	for _, k := range u.keepers {
-		if k.peer == nil {
-			k.shows = own
-		} else if !k.peer.IsSilent(now) {
-			k.shows = k.peer.Clock(now)
-		}
-		if k.shows != 0 {
-			heard = append(heard, k)
-		}
+func (u *UnionClock) reckon(wall offset, now time.Duration) {
+	u.rank(wall, now, func(p *Peer) offset { return offsetOf(p.Clock(now), now) })
+	byClocks, byTwoFirms, mostAreAt := u.reachedBy(u.half), u.reachedBy(firmWeight), u.reachedBy(u.heard()-u.half-1)
+
+	// What is announced comes back. So nothing is allowed here for a ping's lateness, or servers could drive each other on.
+	u.rank(u.announced, now, func(p *Peer) offset { return u.announcedBy(p, p.announced, now) })
+	borneOut := max(byClocks, u.reachedBy(u.rogues)-offset(leak))
+	u.announced, u.highest = max(u.announced, borneOut), max(u.highest, borneOut)
+	if byClocks == unheard || now-u.at > SpreadsWithin { // cut off or paused, it cannot tell what is borne out
+		u.highest, u.reviewedAt = u.announced, now
+	} else if now-u.reviewedAt >= reviewEvery {
+		u.announced, u.highest, u.reviewedAt = u.highest, borneOut, now
 	}
-	slices.SortFunc(heard, func(a, b timekeeper) int { return cmp.Compare(a.shows, b.shows) })
-	return heard
+
+	u.rank(u.announced, now, func(p *Peer) offset { return u.announcedBy(p, offsetOf(p.Time(now), now), now) })
+	agreed := u.reachedBy(u.rogues)
+	if u.isBorneOut = agreed != unheard; u.isBorneOut {
+		u.agreed = min(u.announced, agreed)
+	}
+	if !slices.ContainsFunc(u.keepers, func(k timekeeper) bool { return k.shows == unheard }) {
+		u.listensUntil = 0
+	}
+	u.confirm(byClocks != unheard && mostAreAt <= u.agreed+offset(ConfirmedWithin), byTwoFirms)
+
+	if now/PingEvery != u.at/PingEvery {
+		copy(u.recent[1:], u.recent[:])
+		u.recent[0] = u.agreed
+	}
+	u.at, u.recent[0] = now, min(u.recent[0], u.agreed)
 }
 
-// reckon keeps a time going that has lost its majority, while two firms' weight still bears it out.
-// Otherwise one restart could hand a shard over to its members' wrong clocks.
-func (u *UnionClock) reckon(heard []timekeeper, now time.Duration) {
-	middle, carried := middleOf(heard), u.time+reference.Time(now-u.at)
-	u.at, u.isAgreed = now, weightNear(middle, heard) > u.needed
+func (u *UnionClock) takeAsSpread() {
+	for i := range u.recent {
+		u.recent[i] = u.agreed
+	}
+}
+
+// confirm ends all doubt once most clocks are not ahead, since the timer shows from then on that the union has not been down.
+func (u *UnionClock) confirm(isConfirmed bool, byTwoFirms offset) {
 	switch {
-	case u.isAgreed:
-		u.time = middle
-	case u.time == 0 || weightNear(carried, heard) < 2*firmWeight:
-		u.time = 0
-	case middle.Sub(carried).Abs() <= OverruledBy:
-		u.time = middle
+	case u.isConfirmed:
+	case !isConfirmed:
+		u.doubt = time.Duration(max(byTwoFirms, u.agreed) - u.agreed)
 	default:
-		u.time = carried
-	}
-}
-
-// middleOf takes the later of two in the middle.
-func middleOf(heard []timekeeper) (middle reference.Time) {
-	all, earlier := 0, 0
-	for _, k := range heard {
-		all += k.weight
-	}
-	for _, k := range heard {
-		if 2*earlier <= all {
-			middle = k.shows
+		u.isConfirmed, u.doubt = true, 0
+		if u.isNew { // its first time is no leap
+			u.takeAsSpread()
 		}
-		earlier += k.weight
 	}
-	return middle
 }
 
-func weightNear(t reference.Time, heard []timekeeper) (weight int) {
-	for _, k := range heard {
-		if k.shows.Sub(t).Abs() <= OverruledBy {
+// announcedBy returns an offset that a peer has announced. An older build has only its clock, which bears out this server's time but cannot raise it.
+func (u *UnionClock) announcedBy(p *Peer, announced offset, now time.Duration) offset {
+	if p.keepsTime {
+		return announced
+	}
+	return min(u.announced, offsetOf(p.Clock(now), now))
+}
+
+// rank sorts the timekeepers by what they show, the latest first.
+func (u *UnionClock) rank(own offset, now time.Duration, shows func(*Peer) offset) {
+	for i := range u.keepers {
+		switch k := &u.keepers[i]; {
+		case k.peer == nil:
+			k.shows = own
+		case k.peer.clock == 0 || k.peer.IsSilent(now):
+			k.shows = unheard
+		default:
+			k.shows = shows(k.peer)
+		}
+	}
+	slices.SortFunc(u.keepers, func(a, b timekeeper) int { return cmp.Compare(b.shows, a.shows) })
+}
+
+// reachedBy returns the highest offset that over some weight of the ranked timekeepers has reached.
+func (u *UnionClock) reachedBy(weight int) offset {
+	for _, k := range u.keepers {
+		if weight -= k.weight; weight < 0 {
+			return k.shows
+		}
+	}
+	return unheard
+}
+
+func (u *UnionClock) heard() (weight int) {
+	for _, k := range u.keepers {
+		if k.shows != unheard {
 			weight += k.weight
 		}
 	}

@@ -82,7 +82,7 @@ func (r *readers) step() {
 	if len(r.firms) == 0 && r.walks.bytes == 0 {
 		return
 	}
-	began, clock := r.n.setup.Now(), r.n.shared.Time()
+	began, clock := r.n.setup.Now(), r.n.shared.Time().Announced
 	r.walks.expire(began)
 	r.firms = slices.DeleteFunc(r.firms, func(q *firmAsks) bool {
 		q.dropEnded(began)

@@ -21,8 +21,9 @@ const (
 	rowVouched     = 'T' // shard → a [member.Vouched] in JSON, from before the disk was last adopted
 	rowEarlierKey  = 'K' // server: one whose own disk or backup this was, before its key was rotated
 	rowAmendment   = 'A' // version → a certified amendment
-	rowIncarnation = 'I' // incarnation[16] → the number of its newest seal, and its clock then. A disk that is known to lack some of what it synced has no such row
+	rowIncarnation = 'I' // incarnation[16] → the number of its newest seal, and its clock then, for older builds. A disk that is known to lack some of what it synced has no such row
 	rowNextSeal    = 'N' // a number above those of all the seals of incarnations that have no row
+	rowTime        = 'U' // the union's time at the last sync
 	rowShard       = 'E' // shard → its newest epoch, as package member saves it. It is never deleted
 	rowBase        = 'B' // shard era epoch → the index of that epoch's base
 	rowAwaited     = 'S' // shard → an epoch, and the servers for which its `recover` waits
@@ -36,7 +37,7 @@ type rows struct {
 	disk     disk.Disk
 	version  int // of the last amendment that is kept
 	newest   map[chain.Incarnation]uint64
-	clocks   map[chain.Incarnation]reference.Time // of those that have ended
+	time     reference.Time // the union's, when the disk was opened
 	nextSeal uint64
 	// earlierKeys are the servers that this one has taken over from.
 	earlierKeys map[charter.ID]bool
@@ -94,7 +95,7 @@ func (r *rows) checkOwner(row []byte, union *charter.Charter, self charter.ID) e
 }
 
 func newRows(d disk.Disk) *rows {
-	return &rows{disk: d, newest: map[chain.Incarnation]uint64{}, clocks: map[chain.Incarnation]reference.Time{}, nextSeal: 1, earlierKeys: map[charter.ID]bool{}}
+	return &rows{disk: d, newest: map[chain.Incarnation]uint64{}, nextSeal: 1, earlierKeys: map[charter.ID]bool{}}
 }
 
 func ownerRow(union wire.Hash, server charter.ID) []byte { return wire.AppendUint(union[:], server) }
@@ -106,9 +107,13 @@ func (r *rows) loadSeals() error {
 			return nil
 		}),
 		r.each(rowIncarnation, func(key, row []byte) error {
-			i, in := chain.Incarnation(key), wire.NewReader(row)
-			r.newest[i], r.clocks[i] = in.Uint(), reference.Time(in.Uint())
+			i := chain.Incarnation(key)
+			r.newest[i] = wire.NewReader(row).Uint()
 			r.nextSeal = max(r.nextSeal, r.newest[i]+1)
+			return nil
+		}),
+		r.each(rowTime, func(_, row []byte) error {
+			r.time = reference.Time(wire.NewReader(row).UintBelow(reference.EndOfTime))
 			return nil
 		}),
 		r.each(rowNextSeal, func(_, number []byte) error {
@@ -147,6 +152,8 @@ func (r *rows) keepSeal(s *chain.Seal, clock reference.Time) {
 	r.newest[s.Incarnation] = s.Number
 	r.disk.Set(append([]byte{rowIncarnation}, s.Incarnation[:]...), wire.AppendUint(wire.AppendUint(nil, s.Number), clock))
 }
+
+func (r *rows) keepTime(t reference.Time) { r.disk.Set([]byte{rowTime}, wire.AppendUint(nil, t)) }
 
 func (r *rows) isHeirOf(i chain.Incarnation) bool { return r.newest[i] != 0 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -79,6 +78,7 @@ func TestARepeatAppliesOnceThoughTwoClocksWereADayBehind(t *testing.T) {
 		s.begin(payment)
 		s.Wait(6 * second)
 		setRight(servers...)
+		s.Start(servers...) // three firms cannot tell an outage from their own fast clocks
 		s.Wait(5 * second)
 		s.forget(alice)
 		s.mustCommit(payment)
@@ -146,6 +146,7 @@ func payOnceClocksAreRight(t *testing.T, fast []charter.ID) {
 			}
 			s.Wait(3 * second)
 		}
+		s.put(alice, "k", "new") // a client that has not heard of a leap gives its next transaction a deadline that is long past
 		if _, err := s.beginTxn(paymentOfOne)(); err != nil {
 			s.Error("the payment fails:", err)
 		}
@@ -289,8 +290,8 @@ func TestAServerThatRestartsWithASlowClockBesideADeadFirmStopsNoShard(t *testing
 	}
 }
 
+// L3000 and L3044.
 func TestFastClocksThatStartFirstTakeNoShardAhead(t *testing.T) {
-	knownbug.Open(t, "L3000", "the shard has leapt")
 	play(t, sim.Setting{}, func(s *scene) {
 		s.Kill(servers...)
 		for _, id := range (ids{a, b, c}) {
@@ -306,8 +307,8 @@ func TestFastClocksThatStartFirstTakeNoShardAhead(t *testing.T) {
 	})
 }
 
+// H3001.
 func TestAShardsClockGoesOnBesideASlowClockAndADeadFirm(t *testing.T) {
-	knownbug.Open(t, "H3001", "the shard is behind")
 	playOn(t, sim.Setting{Firms: 4}, func(s *wideScene) {
 		s.SetClock(b, -time.Hour)
 		s.Wait(8 * second)

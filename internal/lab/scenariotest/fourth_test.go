@@ -87,7 +87,9 @@ func TestARepeatAppliesOnceThoughAMembersClockWasADayBehind(t *testing.T) {
 		s.begin(payment)
 		s.Wait(6 * second)
 		s.Start(servers...)
-		s.await("the slow member is replaced", 20*second, func() bool { return !s.isSeated(c) })
+		s.await("the shard's clock has leapt", 20*second, func() bool {
+			return reference.Time(s.put(bob, "k", "new")).Wall().Sub(s.Wall()) > 24*time.Hour
+		})
 		s.Wait(3 * second)
 		s.forget(alice)
 		s.mustCommit(payment)

@@ -48,9 +48,8 @@ func TestAWideTransactionIsMadeAmongBusyAccounts(t *testing.T) {
 	})
 }
 
-// K4. The shards' clocks stand still meanwhile, each where its last entry has left it.
+// K4.
 func TestRevisionsKeepTheirOrderOnceMostClocksAreSetBack(t *testing.T) {
-	knownbug.Open(t, "K4", "before the last one's")
 	play(t, sim.Setting{Shards: 2}, func(s *scene) {
 		s.Wait(second / 4)
 		s.put(alice, "first", "v")
@@ -74,7 +73,6 @@ func TestRevisionsKeepTheirOrderThoughALeaderHearsAllClocksLate(t *testing.T) {
 
 // H2016.
 func TestPaymentsGoOnOnceMostClocksAreSetBack(t *testing.T) {
-	knownbug.Open(t, "H2016", "the payment fails")
 	payOnceClocksAreRight(t, servers)
 }
 

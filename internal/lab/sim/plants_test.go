@@ -94,9 +94,9 @@ var plants = []plant{
 	without("seal-of-seat", 2, before("internal/server/liaison.go", "if h.Seal.Server == n.shared.Self.Server &&",
 		"for i, newest := range n.rows.newest { if h.Seal.Number > newest && !n.shards.haveStarted() { n.disinherit(i) } }")),
 	without("seal-says-synced", 1,
-		before("internal/server/pinger.go", "seldom := *ping", "if b := n.batcher; len(b.waiting) == 0 && b.syncing == nil { ping.Newest = b.last.Revealed()[0].Head() }")),
+		before("internal/server/pinger.go", "current, unknown :=", "if b := n.batcher; len(b.waiting) == 0 && b.syncing == nil { ping.Newest = b.last.Revealed()[0].Head() }")),
 	without("seal-with-nonce", 1, always(rows, "«s.Synced()»"),
-		before("internal/server/pinger.go", "seldom := *ping", "ping.Newest = n.batcher.last.Parcels[0].Head()")),
+		before("internal/server/pinger.go", "current, unknown :=", "ping.Newest = n.batcher.last.Parcels[0].Head()")),
 
 	// Stand-ins, filling and deleting.
 	without("stand-in-tail", 9, before(filler, "f.reachBase(from)", "if m.copy.Head().Index < m.epoch.Base.Index { m.copy.Skip(m.epoch.Base); return }")),

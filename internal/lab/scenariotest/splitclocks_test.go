@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -13,7 +12,6 @@ import (
 
 // L3002, which is the rest of L2008. After a day's outage, the clocks of two firms of four, and the client's, are where they stopped.
 func TestARepeatAppliesOnceThoughHalfOfTheClocksWereSlowUnderEarlierRules(t *testing.T) {
-	knownbug.Open(t, "L3002", "one payment and its repeat have left 2")
 	playOn(t, sim.Setting{Firms: 4, Shards: 1, Rules: charter.FourthRules - 1}, func(s *wideScene) {
 		s.isBeyondPromise = true // the oracle judges by the true time
 		client, payee := s.Charter().Clients()[0], []byte("payee")
@@ -40,7 +38,14 @@ func TestARepeatAppliesOnceThoughHalfOfTheClocksWereSlowUnderEarlierRules(t *tes
 		setRight(all[2:]...)
 		s.Start(all...)
 		s.Wait(10 * second)
-		commit("once", addOf("payee"))
+		s.Do(client, func(c *session.Session) {
+			c.StartTxn(session.Txn{Then: []session.Action{addOf("payee")}, IdempotencyKey: "once"}, 5*second, func(_ *session.TxnResult, err error) {
+				if err == nil {
+					s.Error("a payment is made while the time is in doubt")
+				}
+			})
+		})
+		s.Wait(6 * second)
 		setRight(all[0], all[1], client)
 		s.Wait(15 * second)
 		s.forget(client)
@@ -51,9 +56,8 @@ func TestARepeatAppliesOnceThoughHalfOfTheClocksWereSlowUnderEarlierRules(t *tes
 	})
 }
 
-// W3003. While a right server is down, the middle one of the clocks that are heard is a fast one.
+// W3003. A right server is down for a while, beside two fast clocks.
 func TestRevisionsKeepTheirOrderWhenARightClockReturns(t *testing.T) {
-	knownbug.Open(t, "W3003", "before the last one's")
 	playOn(t, sim.Setting{Firms: 5, Shards: 8}, func(s *wideScene) {
 		all := s.Charter().Servers()
 		for _, id := range all[:2] {
@@ -69,9 +73,8 @@ func TestRevisionsKeepTheirOrderWhenARightClockReturns(t *testing.T) {
 	})
 }
 
-// W3043. With no majority, a shard that has both fast members goes a second ahead of its slowest.
+// W3043. No majority of the clocks that run agrees.
 func TestRevisionsKeepTheirOrderBesideTwoFastClocksOfFour(t *testing.T) {
-	knownbug.Open(t, "W3043", "before the last one's")
 	playOn(t, sim.Setting{Firms: 5, Shards: 8}, func(s *wideScene) {
 		all := s.Charter().Servers()
 		s.SetClock(all[0], 5*second)
@@ -84,9 +87,8 @@ func TestRevisionsKeepTheirOrderBesideTwoFastClocksOfFour(t *testing.T) {
 	})
 }
 
-// H3045. Two members still carry on the slow time, and take no entry from the third, which has forgotten it.
+// H3045. Only half of the slow clocks are set right, and one of those restarts.
 func TestEpochsStayOnceAShardsSlowClocksAreSetRight(t *testing.T) {
-	knownbug.Open(t, "H3045", "epochs have passed")
 	playOn(t, sim.Setting{Firms: 6}, func(s *wideScene) {
 		all := s.Charter().Candidates(0)
 		for _, id := range all {
