@@ -93,6 +93,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [amendments.md](amendments.md): changing members, keys and homes without a master. *Partly superseded.*
 - [disasters-in-the-third-design.md](disasters-in-the-third-design.md): ranking disks by their receipts, successors, and approving an amendment with no file passed round.
 - [leases.md](leases.md): why members hold a lease from five councillors of eight, and what a `recover` with a base waits for.
+- [one-rule-for-disks.md](one-rule-for-disks.md): why the servers that a `recover` names ask every server, and judge by the commands' rule.
 - [amending-through-the-council.md](amending-through-the-council.md): a signed amendment stays pending until `charter publish` has it certified.
 - [replacing-every-member.md](replacing-every-member.md): every server and councillor is replaced under payments, a watch and exports, also on narrow links.
 
@@ -422,8 +423,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2831-a-stand-in-fills-over-lost-writes.md](bug-l2831-a-stand-in-fills-over-lost-writes.md): a late stand-in filled over the last ledger of lost writes.
 - [bug-l2960-a-stand-in-overrun.md](bug-l2960-a-stand-in-overrun.md): a `recover` emptied shards beside a surviving stand-in.
 - [bug-l3020-a-shorter-branch-overrun.md](bug-l3020-a-shorter-branch-overrun.md): a restore from a longer, older branch overran a surviving member, whose copy was then replaced.
-- [bug-l3021-an-earlier-eras-backup-overrun.md](bug-l3021-an-earlier-eras-backup-overrun.md): a backup from before another `recover` holds no restore up.
-- [bug-l3022-a-drained-servers-disk-overrun.md](bug-l3022-a-drained-servers-disk-overrun.md): a drained server's disk holds no restore up.
+- [bug-l3021-an-earlier-eras-backup-overrun.md](bug-l3021-an-earlier-eras-backup-overrun.md): a backup from before another `recover` held no restore up.
+- [bug-l3022-a-drained-servers-disk-overrun.md](bug-l3022-a-drained-servers-disk-overrun.md): a drained server's disk held no restore up.
 - [bug-l2961-a-restart-forgets-a-survivor.md](bug-l2961-a-restart-forgets-a-survivor.md): after a restart, a `recover` no longer waited for its survivor.
 - [bug-h2962-an-unused-recover.md](bug-h2962-an-unused-recover.md): `adopt` refused sound disks because of a `recover` that was never used.
 - [bug-l2963-members-that-are-back-unheard.md](bug-l2963-members-that-are-back-unheard.md): the second signing of a `recover` passed over members that were back.

@@ -1,6 +1,6 @@
 # L2960: a `recover` emptied shards beside a surviving stand-in
 
-> **Current.** Fixed.
+> **Current.** Fixed. The mend below has since given way to [one rule](one-rule-for-disks.md).
 
 **Found by** an independent, model-run test of the fixes to restores, at 04bf970e. It is a rest of [L2740](bug-l2740-a-lone-member-overrun.md).
 
@@ -17,7 +17,5 @@ The named servers tell `status` for whom they wait. The report uses a field that
 | Wait for one beside any server that says that it is full | Built first. A dead member's last report says so too, and a backup that is still catching up does not |
 
 **Cost.** A rogue no longer needs a seat to hold a restore up until it is evicted: being a candidate for one is enough. `status` names it.
-
-**Limit.** A server that is no candidate of the shard is not heard. The commands ask it before the `recover` is published, but it holds nothing up if it returns afterwards ([L3022](bug-l3022-a-drained-servers-disk-overrun.md)). Nor do some backups ([L3020](bug-l3020-a-shorter-branch-overrun.md), [L3021](bug-l3021-an-earlier-eras-backup-overrun.md)).
 
 **Tests.** `TestNoEraBeginsEmptyBesideAStandInThatCanFill`, `TestNoEraBeginsBeforeItsFirstServerHasAStandInsLedger` and `TestNoEraBeginsBesideABetterDisk`. On real processes all 16 shards now wait.

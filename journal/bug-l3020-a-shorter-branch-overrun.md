@@ -1,6 +1,6 @@
 # L3020: a restore from a longer, older branch overran a surviving member
 
-> **Current.** Fixed for a full member on its own disk. Open for other disks.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of the fixes to restores, at 007fadff. It is a rest of [L2960](bug-l2960-a-stand-in-overrun.md).
 
@@ -8,10 +8,7 @@
 
 **Causes.** `mayGiveMore` compared the indexes of two branches. And `wasKept` looked at the receipts from the last entry that the records had run. A trace showed records at entry 100 and their last receipt at 98, so it saw none, and took the copy for kept.
 
-**Fix.** A full member on its own disk is awaited unless its ledger ends at the base itself. `wasKept` begins no later than the receipt whose records the copy holds.
+**Fix.** Servers and commands now go by [one rule](one-rule-for-disks.md), which ranks receipts by era first. `wasKept` begins no later than the receipt whose records the copy holds.
+A first mend awaited only a full member on its own disk, and left a backup of the shorter branch to be overrun.
 
-**Cost.** A full member whose ledger ends before the base on the same branch holds a restore up too. The firms then name it as the survivor, or evict it.
-
-**Still open.** A backup, former member or stand-in of the shorter branch is still compared by index, and holds nothing up. A `recover` does not say of which era its base is. Waiting for every disk that differs would let any older backup stall a rightly advised restore, so that was not built. Left to try: the first server reports the era of its base.
-
-**Tests.** `TestNoEraBeginsBesideAMemberOfAShorterBranch` and `TestAnOverrunMemberOfAShorterBranchIsFrozen`. On real processes the restore now waits. `TestNoEraBeginsBesideABackupOfAShorterBranch` is expected to fail.
+**Tests.** `TestNoEraBeginsBesideAMemberOfAShorterBranch`, `TestNoEraBeginsBesideABackupOfAShorterBranch` and `TestAnOverrunMemberOfAShorterBranchIsFrozen`. On real processes the restore now waits.

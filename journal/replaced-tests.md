@@ -1362,3 +1362,8 @@ These are the verdicts of an independent, model-run review, through 924a7629. It
 **The union's time, not yet judged.** `TestARepeatAppliesOnceThoughAMembersClockWasADayBehind` waits for the shard's leap, and not for the slow member's replacement, which no longer happens.
 `TestARepeatAppliesOnceThoughTwoClocksWereADayBehind` starts the other firms before the repeat, since three of seven no longer make a leap. Both still demand one payment.
 Of two tests that were marked, L3002's now demands the refusal and one payment, and H2016's client makes a put before it pays.
+**Not yet judged: restores.**
+
+- `TestTheServerThatHoldsANamedBaseDoesNotOutrunIt` demanded that an era begin beside a better disk. `TestABetterDiskOvertakesARestoreThatIsSigned` replaces it, and demands that disk's write, also if the signed epoch reaches the council late.
+- The rogue of `boast` lies to clients, as it did, and not to the servers that now ask too. `TestNoRogueHoldsARestoreUpOnceItIsEvicted` has it lie to all, which takes an eviction.
+- The simulator's firms name a tail as the base if the commands would, and mark a lost member's disk as old even if it ends at the base. Servers now wait in both cases. No limit or assertion changed.

@@ -20,7 +20,6 @@ type Report struct {
 	Epoch uint64
 	Flags Flags
 	// End is where a member's ledger ends. It is given only once some member has stopped.
-	// Without HasEnd it is zero, or a receipt beyond the base of a `recover`, whose records the server has.
 	End       reference.Point
 	Complains []charter.ID
 	Asks      []charter.ID // for their consent

@@ -15,17 +15,33 @@ type StatusAsk struct {
 	// Remains asks for the receipts and tails of the shards that do not serve. They are large, and a union in trouble has many.
 	Remains bool
 	Clock   reference.Time // the asker's
+	// Shards, if there are any, are the only ones that the answer is to describe. They need [ProtocolWithCensus].
+	Shards []charter.Shard
 }
+
+// ProtocolWithCensus is the first in which a [StatusAsk] may name shards.
+const ProtocolWithCensus = 7
+
+// MaxAsked is how many it may name.
+const MaxAsked = 32
 
 func (*StatusAsk) kind() kind { return kindStatusAsk }
 func (f *StatusAsk) append(b []byte, _ *coder) []byte {
-	return wire.AppendUint(wire.AppendBool(b, f.Remains), f.Clock)
+	if b = wire.AppendUint(wire.AppendBool(b, f.Remains), f.Clock); len(f.Shards) == 0 {
+		return b
+	}
+	return wire.AppendList(b, f.Shards, func(s *charter.Shard, b []byte) []byte { return wire.AppendUint(b, *s) })
 }
-func (f *StatusAsk) read(r *wire.Reader, _ *coder) {
-	f.Remains, f.Clock = r.Bool(), reference.Time(r.Uint())
+func (f *StatusAsk) read(r *wire.Reader, c *coder) {
+	if f.Remains, f.Clock = r.Bool(), reference.Time(r.Uint()); len(r.Rest()) == 0 {
+		return
+	}
+	if f.Shards = wire.ReadList(r, MaxAsked, func(s *charter.Shard, r *wire.Reader) { *s = c.readShard(r) }); len(f.Shards) == 0 {
+		r.Fail("an empty list is left out")
+	}
 }
 
-// A Status is a server's word about itself. Nothing rests on it, so it travels as JSON, to which a release can add.
+// A Status is a server's word about itself. No verdict rests on it, so it travels as JSON, to which a release can add.
 // Decoding checks none of its numbers.
 type Status struct {
 	Starting bool // it waits for the councillors to say whether its disk is old
@@ -33,6 +49,8 @@ type Status struct {
 	Serving  []charter.Shard // those that it leads, and that have lately had a receipt
 	// Seats are those of its seats, and of its home shards, in which it is not a full member of a shard that serves.
 	Seats []SeatStatus
+	// Only repeats the shards that the ask has named.
+	Only []charter.Shard `json:",omitempty"`
 	// Councillors are those that it hears, and that say that they can decide. Silent are the servers that it pings and does not hear.
 	Councillors, Silent []charter.ID
 	// LeaseLeft is set once too few councillors have renewed its lease for a while. It is 0 if that has run out.
@@ -74,6 +92,13 @@ type SeatStatus struct {
 	// Awaits are the servers for which this one holds up a `recover` that names it.
 	Awaits []charter.ID `json:",omitempty"`
 }
+
+// The states of a [SeatStatus] that others go by.
+const (
+	SeatOpen   = "open"
+	SeatLost   = "lost"
+	SeatFrozen = "frozen"
+)
 
 const maxStatus = 4 << 20
 

@@ -295,7 +295,7 @@ func (c *closer) propose(consentOf func(charter.ID) chain.Authenticator) {
 			break
 		}
 	}
-	if c.proposal == nil {
+	if c.proposal == nil || c.proposal.Next.Era > c.m.epoch.Era && c.m.standing.awaited() != nil {
 		return
 	}
 	if now := c.m.srv.Now(); !c.m.srv.CouncilIsAlive() {

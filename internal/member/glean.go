@@ -57,10 +57,6 @@ func (f *filler) gleans() bool {
 	return isOfUse && !m.isFull() && m.standing.lacksRecords()
 }
 
-func (f *filler) mayGleanFrom(source charter.ID) bool {
-	return f.gleans() && f.exhausted()[source] == 0
-}
-
 // glean asks the next server of a round, and reports whether it has.
 func (f *filler) glean(now time.Duration) bool {
 	m, g := f.m, &f.gleaning

@@ -13,7 +13,7 @@ import (
 // This file is for a `recover` with a base, which gives writes up. The firms may be wrong that they must.
 //
 // A member that hears of one stops. If two can still close the epoch they do, which voids it. The servers that it names wait for that,
-// and for the leases of members that hear nothing. journal/leases.md has the argument.
+// and for the leases of members that hear nothing. journal/leases.md has the argument. They also wait for any disk that has more than the base (census.go).
 
 // restoration returns the `recover` with a base that is in force, or nil.
 func (s *standing) restoration() *charter.Recovery {
@@ -47,10 +47,10 @@ func (s *standing) namesFirst(id charter.ID) bool {
 }
 
 // hasSignedBase reports whether it has signed that it begins there. It then fetches no more: a later receipt would freeze the only copy of the new era's records.
-// Until then it does, so that a better disk which comes back overtakes the `recover`.
+// Until then it does, and again while it holds the `recover` up, so that a better disk which comes back overtakes that.
 func (s *standing) hasSignedBase() bool {
 	_, isHeld := s.namedBase()
-	return isHeld && slices.ContainsFunc(s.m.closer.signed, func(signed *epoch.Successor) bool { return signed.Next.Era == s.restores.Era })
+	return isHeld && s.awaited() == nil && slices.ContainsFunc(s.m.closer.signed, func(signed *epoch.Successor) bool { return signed.Next.Era == s.restores.Era })
 }
 
 // restore carries out a `recover` with a base, if that names this server. The first that it names must hold the base, with its records, and signs first.
@@ -59,12 +59,13 @@ func (s *standing) restore(r *charter.Recovery, now time.Duration) {
 	if !slices.Contains(r.Seats[:], m.srv.Self.Server) {
 		return
 	}
-	s.noteSurvivors(r, now)
-	hasWaited := s.wait(now) && s.awaited(now) == nil
+	if s.census == nil {
+		s.census = newCensus(m)
+	}
+	hasWaited := s.census.step(r, s.wait(now))
 	base, isHeld := s.namedBase()
 	if isHeld {
-		mayGetMore := now < m.filler.fillsUntil || m.copy.Final().Index > base.Index && !m.filler.hasAskedAll() && m.state != Frozen
-		if seats, consented := s.ask(r.Seats, now); consented && hasWaited && !mayGetMore {
+		if seats, consented := s.ask(r.Seats, now); consented && hasWaited {
 			m.filler.fetch.Cancel()
 			m.closer.sign(r.Era, base, seats)
 		}
@@ -76,58 +77,12 @@ func (s *standing) restore(r *charter.Recovery, now time.Duration) {
 	}
 }
 
-func (s *standing) hasRecordsBeyondBase() bool {
-	return s.restores != nil && !s.m.filler.isUnproven() && s.m.copy.HeldIndex() > s.restores.BaseIndex
-}
-
-// noteSurvivors looks for servers that are heard, and say that they have more than the base.
-// Each is waited for, also through its restart or this server's. What it has may be slow to come, or a rogue may withhold it: only the firms can decide which.
-func (s *standing) noteSurvivors(r *charter.Recovery, now time.Duration) {
-	m, isFirstLook := s.m, !s.noticed.isRunning
-	if isFirstLook {
-		s.keptAwaited = m.srv.Awaited(&m.epoch.Epoch)
-	}
-	for _, p := range s.places {
-		switch {
-		case p.peer == nil || !s.isHeeded(p) || p.report.Report != nil && !s.mayGiveMore(p, reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}):
-			p.awaitedUntil = 0
-		case !p.peer.IsSilent(now) && p.isFresh(now), isFirstLook && slices.Contains(s.keptAwaited, p.id):
-			p.awaitedUntil = now + max(r.Lease, survivorReturnsIn)
-		}
-	}
-	if awaited := s.awaited(now); !slices.Equal(awaited, s.keptAwaited) {
-		s.keptAwaited = awaited
-		m.srv.KeepAwaited(&m.epoch.Epoch, awaited)
-	}
-}
-
-// mayGiveMore reports whether a server has records beyond a base, or is a member with its own disk, whose longer ledger may yet be joined to some records.
-// A full member counts unless it ends at the base itself: a base with a higher index may lie on a branch that an earlier restore has given up.
-func (s *standing) mayGiveMore(p *place, base reference.Point) bool {
-	isLonger := p.report.End.Index > base.Index
-	switch {
-	case !p.is(closing.HasEnd):
-		return isLonger
-	case p.is(closing.Lost) || !s.m.epoch.Seats.Has(p.id):
-		return false
-	case p.is(closing.Full):
-		return p.report.End != base
-	}
-	return isLonger && s.namesFirst(s.m.srv.Self.Server) && s.m.filler.mayGleanFrom(p.id)
-}
-
-func (s *standing) isHeeded(p *place) bool {
-	return !p.peer.Exposed && s.m.srv.Checker.Charter().Member(p.id).Standing != charter.Evicted
-}
-
 // awaited returns the servers for which this one holds a `recover` up.
-func (s *standing) awaited(now time.Duration) (servers []charter.ID) {
-	for _, p := range s.places {
-		if now < p.awaitedUntil && s.restores != nil && slices.Contains(s.restores.Seats[:], s.m.srv.Self.Server) {
-			servers = append(servers, p.id)
-		}
+func (s *standing) awaited() []charter.ID {
+	if s.census == nil || s.census.restores != s.restores {
+		return nil
 	}
-	return servers
+	return s.census.awaited
 }
 
 // wait reports whether the old members can neither serve nor close the epoch, as far as anyone can tell.

@@ -12,7 +12,7 @@ import (
 // Describe adds this shard to a server's status.
 func (m *Member) Describe(status *frame.Status, withRemains bool) {
 	now := m.srv.Now()
-	if m.seat() < 0 && !m.IsHome() && m.state != Frozen && m.copy.IsEmpty() && m.standing.awaited(now) == nil {
+	if m.seat() < 0 && !m.IsHome() && m.state != Frozen && m.copy.IsEmpty() && m.standing.awaited() == nil {
 		return
 	}
 	seat := frame.SeatStatus{Shard: m.shard, Epoch: m.epoch.Number, State: m.state.String(), Complains: slices.Clone(m.standing.complaints)}
@@ -34,7 +34,7 @@ func (m *Member) Describe(status *frame.Status, withRemains bool) {
 		seat.SeeksBase = m.isSeated() && !m.hasBase() && !seat.LacksBase
 		seat.Final, seat.HasEntries = m.copy.Final().Index, !m.copy.MayBeginAt(reference.Point{})
 		seat.Stamp, seat.Exhausted = m.stamp(), maps.Clone(m.filler.exhausted())
-		seat.Awaits = m.standing.awaited(now)
+		seat.Awaits = m.standing.awaited()
 		seat.HasReceipt = m.copy.HeldIndex() > 0 || len(held(m.copy, m.epoch)) > 0
 		if withRemains && len(status.Seats) < mostReceipts && !isAdvancing {
 			seat.Receipt, seat.Tail = held(m.copy, m.epoch), m.shownTail()

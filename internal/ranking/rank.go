@@ -1,5 +1,5 @@
 // Package ranking checks what a disk shows of how far its copy of a shard has come: a receipt, and the vouches beyond that.
-// After a disaster those say from which disk the shard goes on. It does no I/O.
+// After a disaster those say from which disk the shard goes on, and which disks a base would overrun. It does no I/O.
 package ranking
 
 import (

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
 )
 
 // A Cause says why a shard does not serve.
@@ -26,7 +27,7 @@ const (
 )
 
 // The states of a [frame.SeatStatus] that matter here.
-const seatOpen, seatLost, seatFrozen = "open", "lost", "frozen"
+const seatOpen, seatLost, seatFrozen = frame.SeatOpen, frame.SeatLost, frame.SeatFrozen
 
 // A survey is what the members that answer have said.
 type survey struct {

@@ -34,7 +34,7 @@ func (p *rescue) check(next *charter.Charter, r *charter.Recovery) error {
 		return fmt.Errorf("the `recover` ends epoch %d of shard %d, whose newest known epoch is %d", r.Epoch, p.Shard, p.Epoch)
 	case r.Survivor == 0:
 		return cmp.Or(p.checkBase(next, reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}), p.checkFirst(next, r))
-	case slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Server == r.Survivor && p.isBehind(d) }):
+	case slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Server == r.Survivor && p.left().IsBehind(d) }):
 		return fmt.Errorf("another disk has writes of shard %d that the survivor %s lacks", p.Shard, next.Called(r.Survivor))
 	}
 	return nil
@@ -55,16 +55,13 @@ func (p *rescue) checkBase(next *charter.Charter, base reference.Point) error {
 			return fmt.Errorf("%s is a member of shard %d, and is not known to have lost its disk", next.Called(id), p.Shard)
 		}
 	}
-	if i := slices.IndexFunc(p.Disks, func(d Disk) bool { return d.Unshown }); i >= 0 {
-		return fmt.Errorf("%s has yet to show what it has of shard %d: try again", next.Called(p.Disks[i].Server), p.Shard)
+	if err := firstOf(p.left().Objections(next, base)); err != nil {
+		return err
 	}
-	if survivor := p.survivor(); survivor != 0 {
-		return fmt.Errorf("%s has survived with every write of shard %d, and a `recover` with a base may lose some", next.Called(survivor), p.Shard)
+	if best := p.best(); best.Server != 0 && best.Base.Point != base { // it is mistyped, or a tail that may have been abandoned
+		return fmt.Errorf("the `recover` begins shard %d beyond its best disk, which is that of %s", p.Shard, next.Called(best.Server))
 	}
-	if best := p.best(); best.Server != 0 && best.Base.Point != base {
-		return fmt.Errorf("the `recover` does not begin shard %d where its best disk does, which is that of %s", p.Shard, next.Called(best.Server))
-	}
-	return p.CheckGathered(next)
+	return nil
 }
 
 // checkFirst refuses a `recover` that can never take effect, since its first server cannot begin at its base.
@@ -74,9 +71,9 @@ func (p *rescue) checkFirst(next *charter.Charter, r *charter.Recovery) error {
 		first = p.status.Shards[p.Shard].Disks[i]
 	}
 	switch name := next.Called(r.Seats[0]); {
-	case r.BaseIndex == 0 && first.hasEntries:
+	case r.BaseIndex == 0 && first.HasEntries:
 		return fmt.Errorf("%s holds a ledger of shard %d, and so cannot begin it empty: name another server first", name, p.Shard)
-	case p.status.answers(r.Seats[0]) && first.end < r.BaseIndex:
+	case p.status.answers(r.Seats[0]) && first.End < r.BaseIndex:
 		return fmt.Errorf("%s does not hold the base of shard %d: name first the server that does", name, p.Shard)
 	}
 	return nil
@@ -111,7 +108,7 @@ func (p *rescue) holdingUp(r *charter.Recovery) charter.ID {
 	var awaited []charter.ID
 	for _, d := range p.Disks {
 		if slices.Contains(r.Seats[:], d.Server) {
-			awaited = append(awaited, d.awaits...)
+			awaited = append(awaited, d.Awaits...)
 		}
 	}
 	awaited = slices.DeleteFunc(awaited, func(id charter.ID) bool { return !p.charter.Is(id, charter.Server) })
@@ -169,8 +166,8 @@ func (p *rescue) checkTime(next *charter.Charter, r *charter.Recovery, now time.
 	}
 	var stops []time.Time
 	for _, d := range p.Disks {
-		if !d.stoppedAt.IsZero() {
-			stops = append(stops, d.stoppedAt)
+		if !d.StoppedAt.IsZero() {
+			stops = append(stops, d.StoppedAt)
 		}
 	}
 	if r.Survivor == 0 && next.Rules() < charter.FourthRules && r.Time.Before(median(stops)) {

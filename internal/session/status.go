@@ -86,6 +86,8 @@ type ShardStatus struct {
 	Cause  Cause
 	Reason string
 	Disks  []Disk // what is left of it then, the best first
+
+	unknown []charter.ID // see [ranking.Survey]
 }
 
 // Discardable returns the servers whose frozen copies the shard is known to do without. Unless it serves or a full member has survived, one may have its last records.
@@ -125,7 +127,7 @@ func (s *Session) Status(since time.Duration) Status {
 	for i := range s.shards {
 		status.Shards[i] = view.describe(&s.shards[i], s.membersOf(&s.shards[i]))
 		if h := &status.Shards[i]; view.mayNeedRescue(h) {
-			h.Disks = view.rankDisks(s.checker, h)
+			view.rankDisks(s.checker, h)
 		}
 	}
 	for _, id := range c.Servers() {

@@ -2,12 +2,12 @@ package scenariotest
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
@@ -50,8 +50,8 @@ func TestNoEraBeginsBesideAMemberOfAShorterBranch(t *testing.T) {
 	})
 }
 
+// L3020.
 func TestNoEraBeginsBesideABackupOfAShorterBranch(t *testing.T) {
-	knownbug.Open(t, "L3020", "the era has begun beside a better disk")
 	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
 		s.restoreALongerBranch()
 		s.StartOn(a, s.backUp(a))
@@ -77,8 +77,8 @@ func TestAnOverrunMemberOfAShorterBranchIsFrozen(t *testing.T) {
 	})
 }
 
+// L3021.
 func TestNoEraBeginsEmptyBesideABackupOfAnEarlierEra(t *testing.T) {
-	knownbug.Open(t, "L3021", "the era has begun beside a better disk")
 	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
 		s.isBeyondPromise = true
 		s.put(alice, "k", "new")
@@ -95,8 +95,8 @@ func TestNoEraBeginsEmptyBesideABackupOfAnEarlierEra(t *testing.T) {
 	})
 }
 
+// L3022.
 func TestNoEraBeginsEmptyBesideADrainedServersBackup(t *testing.T) {
-	knownbug.Open(t, "L3022", "the era has begun beside a better disk")
 	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
 		s.isBeyondPromise = true
 		s.put(alice, "k", "new")
@@ -112,4 +112,46 @@ func TestNoEraBeginsEmptyBesideADrainedServersBackup(t *testing.T) {
 		s.StartOn(a, backup)
 		s.expectEraToStay()
 	})
+}
+
+// The rogue has no disk of the shard. It tells the named servers whatever would keep them waiting.
+func TestNoRogueHoldsARestoreUpOnceItIsEvicted(t *testing.T) {
+	t.Parallel()
+	lie := func(change func(frame.Status) frame.Frame) func(*scene, frame.SeatStatus) {
+		return func(s *scene, _ frame.SeatStatus) {
+			s.Tamper(func(from, to charter.ID, f frame.Frame) frame.Frame {
+				if status, ok := f.(*frame.Status); ok && from == y && to != alice {
+					return change(*status)
+				}
+				return f
+			})
+		}
+	}
+	for name, holdUp := range map[string]func(*scene, frame.SeatStatus){
+		"it shows a newer receipt": func(s *scene, seen frame.SeatStatus) { s.boast(y, func() frame.SeatStatus { return seen }, servers...) },
+		"it is always starting":    lie(func(f frame.Status) frame.Frame { f.Starting = true; return &f }),
+		"it pings, and is mute":    lie(func(frame.Status) frame.Frame { return nil }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{Rogue: y}, func(s *scene) {
+				backup := s.backUp(b)
+				s.Wait(2 * second)
+				s.Kill(a, b)
+				s.Wait(3 * second)
+				seen := s.Node(c).Status().Seats[0]
+				s.wipe(a, b, c)
+				s.StartOn(b, backup)
+				changes := s.advice()
+				holdUp(s, seen)
+				s.amend(changes...)
+				s.Wait(10 * second)
+				if reason := s.status().Shards[0].Reason; !strings.Contains(reason, "waits, since "+union.Called(y)) {
+					s.Fatalf("status says only %q", reason)
+				}
+				s.amend(evict(y))
+				s.await("the era has begun", 5*second, func() bool { return s.Epoch().Era > 0 })
+				s.expect(bob, "k", "old")
+			})
+		})
+	}
 }

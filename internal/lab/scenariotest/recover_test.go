@@ -92,12 +92,13 @@ func TestAFalseAccountOfADiskCostsARestoreOnlyASecondAmendment(t *testing.T) {
 	})
 }
 
-func (s *scene) boast(rogue charter.ID, copied func() frame.SeatStatus) {
+// boast has a rogue tell the clients, and some others, that it has another's disk.
+func (s *scene) boast(rogue charter.ID, copied func() frame.SeatStatus, others ...charter.ID) {
 	s.Wait(3 * second)
 	seat := copied()
 	seat.State, seat.Full, seat.End = "stopped", true, seat.End+1000
-	s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
-		if status, ok := f.(*frame.Status); ok && from == rogue {
+	s.Tamper(func(from, to charter.ID, f frame.Frame) frame.Frame {
+		if status, ok := f.(*frame.Status); ok && from == rogue && (union.Is(to, charter.Client) || slices.Contains(others, to)) {
 			lie := *status
 			lie.Seats = []frame.SeatStatus{seat}
 			return &lie

@@ -41,27 +41,35 @@ type sequence struct {
 	backups []*relic // oldest first
 	late    []*relic // disks that were thought lost
 	gone    ids
+	// findsDisks says that servers are also drained, and that relics of any kind turn up while a restore waits.
+	findsDisks bool
 
 	// These are for the present disaster.
 	used            []*relic
+	earlier         int // how many of the late disks are from other disasters
 	wasLossNamed    bool
 	wasRevivalNamed bool
 }
 
-func TestSequencesOfDisastersLoseOnlyWhatNoDiskHolds(t *testing.T) {
+func TestSequencesOfDisastersLoseOnlyWhatNoDiskHolds(t *testing.T) { playSequences(t, false) }
+
+// L3020, L3021, L3022.
+func TestSequencesOfDisastersOverrunNoDiskThatTurnsUp(t *testing.T) { playSequences(t, true) }
+
+func playSequences(t *testing.T, findsDisks bool) {
 	var seeds []uint64
 	for seed := range 4 + *sequences {
 		seeds = append(seeds, 20+seed)
 	}
 	play(t, sim.Setting{Retention: 4 * second, Absence: 5 * second, Lease: 20 * second}, func(s *scene) {
 		s.isBeyondPromise = true // the oracle knows of no write that returns
-		q := &sequence{scene: s, chance: rand.New(rand.NewPCG(s.seed, 46)), live: map[string]bool{"k": true}, givenUp: map[string]bool{}}
+		q := &sequence{scene: s, chance: rand.New(rand.NewPCG(s.seed, 46)), live: map[string]bool{"k": true}, givenUp: map[string]bool{}, findsDisks: findsDisks}
 		if q.oneIn(3) {
 			q.amend(charter.Change{Kind: charter.SetTerm, Name: "retention", Term: "1h"})
 		}
 		for range 2 + q.chance.IntN(3) {
 			q.work()
-			q.used, q.wasLossNamed, q.wasRevivalNamed = nil, false, false
+			q.used, q.earlier, q.wasLossNamed, q.wasRevivalNamed = nil, len(q.late), false, false
 			[]func(){q.loseDisks, q.loseDisks, q.loseCouncil}[q.chance.IntN(3)]()
 			q.operate()
 			q.judge()
@@ -109,6 +117,11 @@ func (q *sequence) work() {
 		}
 		if copied, named := q.snapshot(id); named == nil {
 			q.backups = append(q.backups, q.newRelic(id, copied, true))
+		}
+		if q.findsDisks && len(q.Charter().Active()) > 6 && q.oneIn(4) {
+			q.Logf("%d is drained", id)
+			q.drain(id)
+			q.await("it has left", 60*second, func() bool { return !q.isSeated(id) })
 		}
 		q.Wait(time.Duration(q.chance.IntN(6)) * second)
 	}
@@ -354,6 +367,10 @@ func (q *sequence) sign(advice session.Advice) {
 		return
 	}
 	q.wasLossNamed, q.wasRevivalNamed = q.wasLossNamed || changes[0].Base != "", q.wasRevivalNamed || advice.Revived != nil
+	if q.findsDisks && changes[0].Base != "" && !q.oneIn(3) {
+		q.publishAndFind(changes)
+		return
+	}
 	q.amend(changes...)
 	if q.Wait(time.Duration(q.chance.IntN(300)) * time.Millisecond); q.oneIn(3) {
 		restarted := q.running()[q.chance.IntN(3)]
@@ -361,6 +378,42 @@ func (q *sequence) sign(advice session.Advice) {
 		q.forget(restarted)
 	}
 	q.Await(30*second, func() bool { return q.Epoch().Era == q.Charter().Version() })
+}
+
+// publishAndFind starts some servers on relics, after the commands have last looked and before the era can have begun.
+func (q *sequence) publishAndFind(changes []charter.Change) {
+	if q.oneIn(2) {
+		q.find(changes)
+		q.amend(changes...)
+	} else {
+		q.holdProposals()
+		q.amend(changes...)
+		q.Wait(time.Duration(q.chance.IntN(5000)) * time.Millisecond)
+		q.find(changes)
+		q.Wait(5 * second) // for a round of the census
+		q.Tamper(nil)
+	}
+	q.Await(30*second, func() bool { return q.Epoch().Era == q.Charter().Version() })
+}
+
+// find passes over the servers that an amendment evicts, and those that run on a relic already, which would be a new loss.
+func (q *sequence) find(changes []charter.Change) {
+	relics := slices.Concat(q.late, q.backups)
+	for range 1 + q.chance.IntN(3) {
+		i := q.chance.IntN(len(relics))
+		r := relics[i]
+		m := q.Charter().Named(r.name)
+		isEvicted := m.Standing == charter.Evicted || !q.Charter().HasLeases() && slices.ContainsFunc(changes[1:], func(c charter.Change) bool { return c.Name == r.name })
+		if isEvicted || slices.ContainsFunc(q.used, func(u *relic) bool { return u.name == r.name }) {
+			continue
+		}
+		if i < q.earlier { // its last writes are the tail of an epoch that has ended, which is no base (L641)
+			r = new(*r)
+			r.holds = nil
+		}
+		q.gone = slices.DeleteFunc(q.gone, func(id charter.ID) bool { return id == m.ID })
+		q.restore(m.ID, r)
+	}
 }
 
 // judge reads every key that was ever acknowledged.

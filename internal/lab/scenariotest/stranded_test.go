@@ -158,24 +158,44 @@ func TestRecordsThatABaseLacksAreFrozenThoughTheirReceiptIsNotReached(t *testing
 	})
 }
 
-func TestTheServerThatHoldsANamedBaseDoesNotOutrunIt(t *testing.T) {
-	play(t, sim.Setting{}, func(s *scene) {
+// The era's first epoch is signed, and slow to reach the council. With seeds 22 and 23 it gets there after the first server has taken the better disk's writes.
+func TestABetterDiskOvertakesARestoreThatIsSigned(t *testing.T) {
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
 		older := s.backUp(a)
-		s.put(alice, "k", "lost")
+		s.put(alice, "k", "new")
 		s.Wait(2 * second)
 		newer := s.backUp(c)
 		s.wipe(a, b, c)
 		s.StartOn(a, older)
 		changes := s.advice()
-		s.Tamper(drop[*frame.Propose](a, union.Councillors()...))
+		held := s.holdProposals()
 		s.amend(changes...)
-		s.Wait(second)
+		s.await("the epoch is signed", 5*second, func() bool { return *held != nil })
 		s.StartOn(c, newer)
 		s.Wait(5 * second)
-		s.Tamper(nil)
-		s.await("a new era has begun", 30*second, func() bool { return s.Epoch().Era > 0 })
-		if frozen := s.status().Shards[0].Frozen; slices.Contains(frozen, a) || !slices.Contains(frozen, c) {
-			s.Fatalf("the frozen copies are those of %v", frozen)
+		if s.Tamper(nil); s.seed%4 < 2 {
+			s.expectEraToStay()
+		} else {
+			s.isBeyondPromise = true // the oracle knows of no write that returns
+			s.Send(a, union.Councillors()[0], *held)
+			s.await("a new era has begun", 30*second, func() bool { return s.Epoch().Era > 0 })
+			s.expectFrozen(c)
+			s.Wait(20 * second)
 		}
+		s.recoverAsAdvised()
+		s.expect(bob, "k", "new")
+	}, 22, 23)
+}
+
+// holdProposals keeps them all from the council, and returns where the last is put.
+func (s *scene) holdProposals() *frame.Frame {
+	held := new(frame.Frame)
+	s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+		if _, ok := f.(*frame.Propose); ok {
+			*held = f
+			return nil
+		}
+		return f
 	})
+	return held
 }

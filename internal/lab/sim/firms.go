@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/member"
+	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -104,6 +105,7 @@ func (w *world) recoverShards() (isLast bool) {
 		if len(sound) >= 2 || w.now-l.movedAt < recoverAfter {
 			continue
 		}
+		l.noteTail()
 		change := l.recovery(e.Number)
 		hasSurvivor := len(sound) == 1 && l.isAllHeld()
 		if r := w.charter.NewestRecovery(l.shard); r != nil && r.Epoch == e.Number && l.canCarryOut(r, hasSurvivor) {
@@ -125,7 +127,7 @@ func (l *ledger) markOldDisks(r *charter.Recovery) {
 	for _, seat := range l.present.Seats {
 		m := l.w.machines[seat.Server]
 		holdsUp := func(s frame.SeatStatus) bool {
-			return s.Shard == l.shard && s.State == member.Stopped.String() && s.Full && s.End > r.BaseIndex
+			return s.Shard == l.shard && s.State == member.Stopped.String() && s.Full
 		}
 		if r.Survivor != 0 || !l.isLost(seat) || len(m.running) == 0 || !slices.ContainsFunc(m.running[0].node().Status().Seats, holdsUp) {
 			continue
@@ -145,7 +147,7 @@ func (l *ledger) canCarryOut(r *charter.Recovery, hasSurvivor bool) bool {
 	isGone := func(id charter.ID) bool { return l.w.machines[id].isGone || l.w.machines[id].isAbsent }
 	_, best := l.bestBase()
 	isOvertaken := best != charter.FormatBase(r.BaseIndex, r.BaseHash)
-	return !slices.ContainsFunc(r.Seats[:], isGone) && !isOvertaken && l.synced(l.w.machines[r.Seats[0]].disk).Held().Index == r.BaseIndex
+	return !slices.ContainsFunc(r.Seats[:], isGone) && !isOvertaken && l.synced(l.w.machines[r.Seats[0]].disk).MayBeginAt(reference.Point{Index: r.BaseIndex, Hash: r.BaseHash})
 }
 
 // isAllHeld reports whether each final entry is still on some disk.
@@ -158,11 +160,37 @@ func (l *ledger) isAllHeld() bool {
 	return true
 }
 
-// bestBase returns the newest receipt that any disk has the records for, with that server and two of other firms.
+// noteTail looks at the disks as the commands do. The servers begin no era below a tail that may be a base.
+func (l *ledger) noteTail() {
+	var accounts []ranking.Account
+	for _, m := range l.w.servers {
+		for _, p := range m.running {
+			for _, seat := range p.node().Status().Seats {
+				if seat.Shard == l.shard {
+					accounts = append(accounts, ranking.Account{Server: m.ID, Seat: &seat})
+				}
+			}
+		}
+	}
+	left := ranking.Survey{Shard: l.shard, Epoch: l.present.Number, Era: l.present.Era, Members: l.present.Seats.Servers()}
+	if left.Rank(l.w.checker, accounts); left.Best().Base.Compare(l.tail) > 0 {
+		l.tail = left.Best().Base
+	}
+}
+
+// bestBase returns that tail, or else the newest receipt that any disk has the records for, with its server and two of other firms.
 func (l *ledger) bestBase() (seats []string, base string) {
 	w := l.w
-	held := func(m *machine) reference.Point { return l.synced(m.disk).Held().Point }
-	ranked := slices.DeleteFunc(slices.Clone(w.servers), func(m *machine) bool { return m.ID == w.storm.rogue || m.isAbsent || !l.leadsTo(held(m), l.end()) })
+	held := func(m *machine) reference.Point {
+		c := l.synced(m.disk)
+		if l.tail.Era == l.present.Era && c.MayBeginAt(l.tail.Point) {
+			return l.tail.Point
+		}
+		return c.Held().Point
+	}
+	ranked := slices.DeleteFunc(slices.Clone(w.servers), func(m *machine) bool {
+		return m.ID == w.storm.rogue || m.isAbsent || !l.leadsTo(l.synced(m.disk).Held().Point, l.end())
+	})
 	slices.SortStableFunc(ranked, func(a, b *machine) int { return int(held(b).Index) - int(held(a).Index) })
 	// A stand-in's ledger never begins an empty era.
 	first := max(0, slices.IndexFunc(ranked, func(m *machine) bool { return held(m).Index > 0 || l.synced(m.disk).MayBeginAt(held(m)) }))

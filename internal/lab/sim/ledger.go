@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -24,6 +25,7 @@ type ledger struct {
 	discarded []chain.Process // members whose copy an operator has deleted
 	movedAt   time.Duration   // when the line last grew, or an epoch began
 	followed  book
+	tail      ranking.Rank // the best base that any status has shown
 }
 
 // A claim is what the vouches of a receipt have in common.
