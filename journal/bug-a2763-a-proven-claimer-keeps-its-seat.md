@@ -1,6 +1,6 @@
 # A2763: while firms upgrade, a proven server keeps its seat
 
-> **Current.** Open.
+> **Current.** Open. Two attempts failed, and it ends with the upgrade.
 
 **Found by** an independent, model-run test of a union with two versions of the program.
 
@@ -9,6 +9,14 @@ After 70 s it still had its seat, and the older gateway trusted it, in 5 runs of
 
 **Cause.** By our reading, 13fd760d cannot decode [the new proof](bug-k11-claim-on-an-invented-ledger.md), so only one member wants the rogue out.
 
-**Fix.** None was tried. The firms can finish their upgrade, or evict the rogue.
+**Attempts.** It takes two members to close an epoch, so without the rogue the older leader must want to. To that program the follower with the proof is one that slanders, which it was built to outlast.
+Both attempts ran in the simulator, with two seeds, and were taken out.
 
-**Test.** There is none in the suite. The case needs the older program.
+| Attempt | After 60 s |
+|---|---|
+| A member stops beside an exposed one | The leader and the rogue replaced it, and each stand-in after it. Over 570 epochs, no service, and the rogue still seated |
+| Also, nobody consents to a line-up with an exposed server | The leader blamed those that refused. No service, and the rogue still seated |
+
+As it is the shard serves, with one faulty member, which the design bears. The rogue goes once the leader upgrades, or the firms evict it.
+
+**Tests.** `TestAProvenClaimerLosesItsSeatOnceItIsEvictedOrItsLeaderUpgrades`. `TestAProvenClaimerLosesItsSeatUnderAnOlderLeader` is marked.

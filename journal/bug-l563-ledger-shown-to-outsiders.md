@@ -1,6 +1,6 @@
 # L563, L564: ledger shown to outsiders
 
-> **Current.** Fixed under rules 4, but for a successor union. Found by the project's own record, and kept open by a model-run review of its limits at 13fd760d.
+> **Current.** Fixed under rules 4, also in the successor of such a union. Found by the project's own record, and kept open by a model-run review of its limits at 13fd760d.
 
 **How it showed.** A member that was cut off from both peers showed its ledger to any possible stand-in.
 
@@ -13,7 +13,10 @@ The last records could then stay apart from the ledger, which is [a loss](bug-l5
 
 **Cost.** One more certified epoch in the row of each shard that a server has left. A stand-in that left before rules 4, has restarted since, and has truncated all its own receipts is not supplied until a `recover` names it.
 
-**What is left.** An older program shows no seat if it is a candidate, and an adopted disk has none that its new union has certified. So before rules 4, and in a successor's shards that began with a base,
-a server that is not full still supplies any candidate while two members are silent or lack the records. To refuse there would risk that loss.
+An adopted disk keeps that epoch, and a successor checks it by its predecessor's councillors.
 
-**Tests.** `TestAMemberThatIsCutOffShowsNoOutsiderTheLedger`, `TestAStandInThatIsCutOffShowsNoOutsiderTheLedger`, and for the other side `TestScatteredCopiesSurviveTwoLostDisks`. `TestAStandInShowsNoOutsiderTheLedgerUnderEarlierRules` is marked.
+**What is left.** An older program shows no seat if it is a candidate, so its want is an outsider's, byte for byte. Nor can a server store its seat while its firm may go back to that program.
+So before rules 4, and in the successor of such a union, a server that is not full still supplies any candidate while two members are silent or lack the records.
+To refuse there was tried. With candidates that show no seat, `TestTwoStandInsHaveEveryWriteBetweenThem` and `TestScatteredCopiesSurviveTwoLostDisks` failed: the last records never met the ledger, and the shard stayed down.
+
+**Tests.** `TestAMemberThatIsCutOffShowsNoOutsiderTheLedger`, `TestAStandInThatIsCutOffShowsNoOutsiderTheLedger`, `TestAStandInOfASuccessorShowsNoOutsiderTheLedger`, and for the other side `TestASuccessorSuppliesAServerThatSatInItsPredecessor`, `TestAnAdoptedDiskKeepsItsLastSeat` and `TestScatteredCopiesSurviveTwoLostDisks`. `TestAStandInShowsNoOutsiderTheLedgerUnderEarlierRules` is marked.

@@ -34,6 +34,9 @@ func Adopt(successor *charter.Charter, s charter.Shard, c *store.Copy, saved []b
 		return nil, 0, err
 	}
 	w := row{epoch: &epoch.Certified{Epoch: epoch.First(successor, s)}, provenEra: was.provenEra}
+	if w.satIn = was.satIn; w.satIn == nil && was.epoch.Number > 0 && successor.Predecessor().Rules() >= charter.FourthRules {
+		w.satIn = was.epoch // a row leaves out a seat in its own epoch
+	}
 	base := w.epoch.Base
 	origin, hasOrigin := successor.Origin(s)
 	if r := successor.Predecessor().NewestRecovery(s); !hasOrigin && r != nil {

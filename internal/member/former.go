@@ -50,14 +50,18 @@ func (f *filler) formerSeat() []byte {
 func (m *Member) hasSat(server charter.ID, shown []byte) bool {
 	e, r := new(epoch.Certified), wire.NewReader(shown)
 	e.Read(r)
-	return r.Done() == nil && e.Shard == m.shard && m.isFirmAmong(server, e.Seats.Servers()) && e.Check(m.srv.Checker) == nil
+	if r.Done() != nil || e.Shard != m.shard || !m.isFirmAmong(server, e.Seats.Servers()) {
+		return false
+	}
+	return e.Check(m.srv.Checker.At(e.Decision.Certificate.Version)) == nil // that may be of a union which this one succeeds
 }
 
 // mayHaveCopy reports whether a server may have records, and yet no seat to show. One that was once at home may.
-// So may any that can stand in, if it may run an older program, or have adopted a disk from an earlier union.
+// So may any that can stand in, if it may run an older program, or have adopted the disk of one.
 func (m *Member) mayHaveCopy(server charter.ID) bool {
 	union := m.srv.Checker.Charter()
-	if union.Rules() < charter.FourthRules || epoch.First(union, m.shard).Base.Index > 0 {
+	mayHaveOldDisk := epoch.First(union, m.shard).Base.Index > 0 && union.Predecessor().Rules() < charter.FourthRules
+	if union.Rules() < charter.FourthRules || mayHaveOldDisk {
 		return m.standing.placeOf(server) >= 0 || m.isDraining(server)
 	}
 	for version := range union.Version() {

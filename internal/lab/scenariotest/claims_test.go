@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/reference"
@@ -97,4 +98,47 @@ func TestALieAboutAVersionFromBeforeTheEpochIsProven(t *testing.T) {
 		s.await("the lie is proven", 10*second, func() bool { return s.Node(b).Docket().IsExposed(a) })
 		s.expectTrusted(b, c, x)
 	})
+}
+
+// convictUnbeknownToTheLeader has c prove a false claim of b's, while the leader can neither make nor read that proof, like an older program.
+func (s *scene) convictUnbeknownToTheLeader() {
+	s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
+		switch f.(type) {
+		case *frame.Evidence, *frame.Dispute:
+			if to == a {
+				return nil
+			}
+		}
+		return f
+	})
+	s.Order(rogue.ClaimFarLedger)
+	for range 12 {
+		s.expectListing(0, "k=old")
+	}
+	s.await("the lie is proven", 10*second, func() bool { return s.Node(c).Docket().IsExposed(b) })
+}
+
+func TestAProvenClaimerLosesItsSeatUnderAnOlderLeader(t *testing.T) {
+	knownbug.Open(t, "A2763", "not so that it is replaced")
+	play(t, sim.Setting{Rogue: b, Rules: charter.FirstRules}, func(s *scene) {
+		s.convictUnbeknownToTheLeader()
+		s.await("it is replaced", 60*second, func() bool { return !s.isSeated(b) })
+	})
+}
+
+// A2763.
+func TestAProvenClaimerLosesItsSeatOnceItIsEvictedOrItsLeaderUpgrades(t *testing.T) {
+	for name, end := range map[string]func(*scene){
+		"evicted":  func(s *scene) { s.amend(evict(b)) },
+		"upgraded": func(s *scene) { s.Tamper(nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{Rogue: b, Rules: charter.FirstRules}, func(s *scene) {
+				s.convictUnbeknownToTheLeader()
+				end(s)
+				s.await("it is replaced", 30*second, func() bool { return !s.isSeated(b) })
+				s.expect(bob, "k", "old")
+			})
+		})
+	}
 }
