@@ -26,6 +26,11 @@ func TestEveryFrameIsInTheTableOfMessages(t *testing.T) {
 			}
 		}
 	})
+	for name := range frames {
+		if !strings.Contains(read(t, "docs/develop/bounds.md"), "`"+name+"`") {
+			t.Errorf("bounds.md has no bound for the frame %s", name)
+		}
+	}
 	tables := read(t, "docs/develop/messages.md")
 	for _, row := range regexp.MustCompile("(?m)^\\| `(\\w+)` \\|").FindAllStringSubmatch(tables, -1) {
 		if !frames[row[1]] {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -25,6 +27,7 @@ import (
 	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 	"quayside.example/ledgerwatch/wire"
@@ -157,7 +160,19 @@ func (a *arsenal) ofClient() []frame.Frame {
 	}
 }
 
-// checkComplete demands that the frames are valid, and that there is one of each type that a server or a client may send.
+func (a *arsenal) ofCouncillor() []frame.Frame {
+	decision := a.receipt.Epoch.Decision
+	rival := *decision.Certificate
+	rival.Root[0]++
+	rows := frame.Decisions{Epochs: slices.Repeat([]*epoch.Certified{a.receipt.Epoch}, a.Charter.Shards())}
+	return []frame.Frame{
+		&frame.Consensus{Message: a.noise(128 << 10)}, &frame.Tip{Asks: true, Term: 1 << 40, Certificate: &rival, Endorsement: new(keys.Signature)},
+		new(frame.TableAsk), &frame.TablePage{Rows: rows, Former: make([][charter.Seats]charter.ID, len(rows.Epochs)), Decision: decision},
+		&frame.Split{*decision.Certificate, rival}, &frame.Refusal{Reason: string(a.noise(1 << 16))}, &frame.Lease{Charter: 1 << 30},
+	}
+}
+
+// checkComplete demands that the frames are valid, and that there is one of each type.
 func (s *siege) checkComplete(frames map[string][]frame.Frame) {
 	checker, isSent := charter.NewChecker(s.Charter), map[byte]bool{}
 	for name, list := range frames {
@@ -171,28 +186,27 @@ func (s *siege) checkComplete(frames map[string][]frame.Frame) {
 			isSent[encoded[0]] = true
 		}
 	}
-	for name := range frames {
-		for kind := range byte(255) {
-			_, err := frame.Decode(checker, s.Charter.Named(name).ID, []byte{kind})
-			if why := fmt.Sprint(err); !isSent[kind] && !strings.Contains(why, "no known type") && !strings.Contains(why, "may not send") {
-				s.Errorf("this test lacks a frame: %v", err)
-			}
+	for kind := range byte(255) {
+		if _, err := frame.Decode(checker, s.victim.ID, []byte{kind}); !isSent[kind] && !strings.Contains(fmt.Sprint(err), "no known type") {
+			s.Errorf("this test lacks frame %d: %v", kind, err)
 		}
 	}
+	s.checkAllEvidence(frames["c1"])
 }
 
-// One firm sends the costliest of every frame, round after round, to a server and a councillor. Meanwhile its other server lies.
+// One firm sends the costliest of every frame and kind of evidence, round after round, to a server and a councillor. Meanwhile its other server lies.
 func TestLongTheCostliestFramesStopNoCallAndNoProof(t *testing.T) {
 	labtest.Long(t)
 	const liar = "s5"
 	s := newSiegeOf(t, villain, liar)
-	s.Must(s.Kill(villain))
+	councillor := lab.CouncillorOf("f1")
+	s.Must(s.Kill(villain), s.Kill(councillor), os.Link(filepath.Join(s.DataDir(councillor), "councillor.key"), s.KeyFile(councillor)))
 	s.write(nil)
 	a := s.arm()
-	frames := map[string][]frame.Frame{villain: a.ofServer(), "c1": a.ofClient()}
+	frames := map[string][]frame.Frame{villain: a.ofServer(), "c1": append(a.ofClient(), a.dossier()...), councillor: a.ofCouncillor()}
 	s.checkComplete(frames)
 	var rounds atomic.Int64
-	attackers := map[string]*loop.Loop{villain: s.Bare(villain), "c1": s.Bare("c1")}
+	attackers := map[string]*loop.Loop{villain: s.Bare(villain), "c1": s.Bare("c1"), councillor: s.Bare(councillor)}
 	stop := labtest.Background(s, func(ctx context.Context) error {
 		for ; ctx.Err() == nil; rounds.Add(1) {
 			for name, list := range frames {
