@@ -133,10 +133,20 @@ func (c *Client) CheckReady(ctx context.Context, next *charter.Charter) error {
 			check(m.Name, m.Reachable, m.Build)
 		}
 	}
+	// New councillors get the last decisions from the old ones, so only as many of those may be left behind as the council can do without.
+	staying := len(unready)
+	for _, m := range status.Councillors {
+		if slices.Contains(c.Charter().Councillors(), m.ID) && !slices.Contains(next.Councillors(), m.ID) {
+			check(m.Name, m.Reachable, m.Build)
+		}
+	}
+	if len(unready)-staying <= len(c.Charter().Councillors())-c.Charter().Quorum() {
+		unready = unready[:staying]
+	}
 	if len(unready) == 0 {
 		return nil
 	}
 	const most = 8
-	return fmt.Errorf("%w: %d servers or councillors are not ready for version %d of the rules (%s): have their firms upgrade and start them, or evict or replace them in the same amendment",
+	return fmt.Errorf("%w: %d servers or councillors are not ready for version %d of the rules (%s): have their firms upgrade and start them, or evict or replace them first",
 		ErrRefused, len(unready), next.Rules(), strings.Join(unready[:min(len(unready), most)], ", "))
 }

@@ -134,6 +134,28 @@ func TestRulesThatTheServersLackAreNotReady(t *testing.T) {
 	expect(t, c.CheckReady(ctx, next), client.ErrRefused)
 }
 
+// H3141. The new councillors would not listen to the old, which alone have the council's last decisions.
+func TestCouncillorsThatHandOverMustBeReadyForTheRulesToo(t *testing.T) {
+	live := c.Charter()
+	for _, replaced := range []int{1, len(live.Councillors())} {
+		changes := []charter.Change{{Kind: charter.SetTerm, Name: "rules", Term: fmt.Sprint(reference.NewestRules + 1)}}
+		for _, id := range live.Councillors()[:replaced] {
+			change := chartertest.RotateKey(live, live.Called(id))
+			change.Address = deadEnd(t)
+			changes = append(changes, change)
+		}
+		next, err := live.Preview(&charter.Amendment{Number: live.Version() + 1, Changes: changes})
+		expect(t, err, nil)
+		unready := len(live.Servers()) + len(live.Councillors())
+		if replaced == 1 { // the council can do without that one
+			unready--
+		}
+		if err := c.CheckReady(ctx, next); !strings.Contains(fmt.Sprint(err), fmt.Sprint(" ", unready, " servers or councillors")) {
+			t.Errorf("with %d replaced, %d are not ready, and the error is: %v", replaced, unready, err)
+		}
+	}
+}
+
 func TestADirectoryThatCannotBeTrusted(t *testing.T) {
 	u := ownUnion(t)
 	cfg := u.ClientConfig("c4")

@@ -456,6 +456,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2207-rights-of-one-branch.md](bug-h2207-rights-of-one-branch.md): the first try carries a forbidden action, to be denied.
 - [bug-h2030-a-drafters-fast-clock.md](bug-h2030-a-drafters-fast-clock.md): a drafter's fast clock stopped payments and listings.
 - [bug-h2063-councillor-stops-voting.md](bug-h2063-councillor-stops-voting.md): a failure of the library's disk ends the process.
+- [bug-h3141-switch-with-a-new-council.md](bug-h3141-switch-with-a-new-council.md): a switch of rules that also replaced every older councillor left no council.
 - [bug-h2062-payments-need-the-new-council.md](bug-h2062-payments-need-the-new-council.md): old certificates were retired before new ones existed. Partly fixed.
 - [bug-h2061-retired-certificates.md](bug-h2061-retired-certificates.md): a client takes the new certificate of an epoch that it knows.
 - [bug-h2017-closing-leaves-a-caller.md](bug-h2017-closing-leaves-a-caller.md): a paused step had no call to end.
