@@ -252,6 +252,10 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w2621-two-fast-clocks.md](bug-w2621-two-fast-clocks.md): two fast clocks put a shard's writes after later ones.
 - [bug-h2800-forwarded-call-forgotten.md](bug-h2800-forwarded-call-forgotten.md): a follower forgot the call that its leader ignored.
 - [bug-w3100-denied-read-of-the-past.md](bug-w3100-denied-read-of-the-past.md): a repeat whose read at a revision was denied heard "no effect".
+- [bug-h3142-a-repeat-backdates.md](bug-h3142-a-repeat-backdates.md): after a repeat, a restarted gateway left new payments in doubt.
+- [bug-h3101-quota-miscounts.md](bug-h3101-quota-miscounts.md): a quota counted records that were gone, or older than itself.
+- [bug-w3124-the-other-door.md](bug-w3124-the-other-door.md): a transaction of one write was no repeat at the other door.
+- [bug-w3221-found-by-deals.md](bug-w3221-found-by-deals.md): a repeat had an effect too many, and a lagging server called a step malformed.
 - [bug-w2702-repeats-that-read-the-past.md](bug-w2702-repeats-that-read-the-past.md): repeats of an etcd Txn that reads at a revision were answered wrongly.
 - [bug-c2622-large-gets-commit.md](bug-c2622-large-gets-commit.md): transactions that got too much were made, and took gigabytes.
 - [bug-h2620-quota-unseats-leaders.md](bug-h2620-quota-unseats-leaders.md): a firm at twice its quota unseated leaders, and could not delete.
@@ -331,6 +335,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2340-put-stores-a-dash.md](bug-l2340-put-stores-a-dash.md): `put KEY - < file` stored a dash.
 - [bug-l2082-late-import-batch.md](bug-l2082-late-import-batch.md): a stalled import woke, and set records back.
 - [bug-l3120-two-series.md](bug-l3120-two-series.md): two series of imports with nested prefixes undid each other.
+- [bug-l3121-another-file-finishes.md](bug-l3121-another-file-finishes.md): another file finished an interrupted import.
 - [bug-l2083-import-series-stuck.md](bug-l2083-import-series-stuck.md): a repeated full import reopened old changes, and one conflict ended a series.
 - [bug-w2089-listing-cut-by-an-amendment.md](bug-w2089-listing-cut-by-an-amendment.md): a listing lacked keys after an amendment, with status 0.
 - [bug-l2084-nginx-empties-a-record.md](bug-l2084-nginx-empties-a-record.md): nginx gave an empty stream a length, which got it past the guard.
@@ -339,6 +344,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-a2080-cross-site-load.md](bug-a2080-cross-site-load.md): `/v1/load` lacked the guard against other sites.
 - [bug-w2085-null-if-drops-the-guard.md](bug-w2085-null-if-drops-the-guard.md): a null list was taken as an empty one.
 - [bug-l2086-full-receipts-disk-hangs.md](bug-l2086-full-receipts-disk-hangs.md): a gateway with a full disk neither exited nor answered.
+- [bug-l3122-damaged-receipts.md](bug-l3122-damaged-receipts.md): a gateway started in silence on damaged files of receipts.
 - [bug-l2087-receipts-lost-to-one-bit.md](bug-l2087-receipts-lost-to-one-bit.md): Pebble took damage for a crash, and dropped receipts.
 - [bug-l2010-paused-gateway-pays-again.md](bug-l2010-paused-gateway-pays-again.md): requests waited in a paused gateway's kernel until their idempotency keys had lapsed.
 - [bug-w2088-unavailable-but-applied.md](bug-w2088-unavailable-but-applied.md): gRPC gives a broken connection the code of a refusal.

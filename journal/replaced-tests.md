@@ -1367,3 +1367,5 @@ Of two tests that were marked, L3002's now demands the refusal and one payment, 
 - `TestTheServerThatHoldsANamedBaseDoesNotOutrunIt` demanded that an era begin beside a better disk. `TestABetterDiskOvertakesARestoreThatIsSigned` replaces it, and demands that disk's write, also if the signed epoch reaches the council late.
 - The rogue of `boast` lies to clients, as it did, and not to the servers that now ask too. `TestNoRogueHoldsARestoreUpOnceItIsEvicted` has it lie to all, which takes an eviction.
 - The simulator's firms name a tail as the base if the commands would, and mark a lost member's disk as old even if it ends at the base. Servers now wait in both cases. No limit or assertion changed.
+
+**With the deals.** The simulator's firms sign a `recover` again once it has lapsed, and its books are now judged on the shards that have lost nothing (K37). No seed of an older test has changed.

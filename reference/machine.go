@@ -25,6 +25,8 @@ type Machine struct {
 	state      state
 	books      *books // nil until a step needs them
 
+	hasHadQuota bool // under terms or an earlier version
+
 	checkpoint Checkpoint
 	began      Time   // the clock at the checkpoint
 	values     int    // bytes beside the segment's entries
@@ -157,7 +159,7 @@ func (m *Machine) adopt(version int, hash wire.Hash) error {
 		return err
 	}
 	m.terms, m.header.charter, m.header.charterHash = terms, version, hash
-	m.underTerms = m.checker.Beside(terms)
+	m.underTerms, m.hasHadQuota = m.checker.Beside(terms), hasHadQuota(terms)
 	return nil
 }
 

@@ -1,13 +1,14 @@
 package reference
 
 import (
+	"cmp"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// While the charter has a quota, a shard counts the bytes that each firm's writes keep on its disks. A firm that has reached it
+// Once the charter has had a quota, a shard counts the bytes that each firm's writes keep on its disks. A firm that has reached it
 // may still read and delete, but its puts and adds are denied.
 //
 // Attack: a client fills the disks with records, with old versions of one record, or with the sessions of writes that are denied.
@@ -22,6 +23,7 @@ type usage struct {
 	key              wire.Hash
 	lasting          uint64 // its records, tombstones and sessions
 	values, versions replaced
+	since            uint64 // the first entry that has counted
 }
 
 // replaced counts bytes that expire after some term. They count until the period after theirs has ended.
@@ -38,7 +40,7 @@ func (p *replaced) age(now Time, term time.Duration) {
 }
 
 func (u *usage) numbers() []*uint64 {
-	return []*uint64{&u.lasting, &u.values.period, &u.values.latest, &u.values.earlier, &u.versions.period, &u.versions.latest, &u.versions.earlier}
+	return []*uint64{&u.lasting, &u.values.period, &u.values.latest, &u.values.earlier, &u.versions.period, &u.versions.latest, &u.versions.earlier, &u.since}
 }
 
 func (m *Machine) usageOf(client charter.ID) *usage {
@@ -52,6 +54,15 @@ func (m *Machine) usageOf(client charter.ID) *usage {
 	return u
 }
 
+func hasHadQuota(c *charter.Charter) bool {
+	for version := c.Version(); version >= 0; version-- {
+		if c.At(version).Limits().Quota != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // isAtQuota reports whether a client's firm has reached its quota.
 func (m *Machine) isAtQuota(client charter.ID) bool {
 	quota := m.terms.Limits().Quota
@@ -63,10 +74,11 @@ func (m *Machine) isAtQuota(client charter.ID) bool {
 }
 
 func (m *Machine) charge(client charter.ID, change func(*usage)) {
-	if m.terms.Limits().Quota == 0 || m.terms.Member(client) == nil {
+	if !m.hasHadQuota || m.terms.Member(client) == nil {
 		return
 	}
 	u := m.usageOf(client)
+	u.since = cmp.Or(u.since, m.header.point.Index)
 	change(u)
 	var item []byte
 	for _, n := range u.numbers() {
@@ -95,7 +107,7 @@ func (m *Machine) admitSession(w write) (isAdmitted bool) {
 	v := visit{session: sessionOf(w.Request).key, client: w.Client, next: w.Seq + 1}
 	if isFutile {
 		v.counts = asFutile
-	} else if m.terms.Limits().Quota != 0 {
+	} else if m.hasHadQuota {
 		v.counts = againstQuota
 	}
 	m.queueVisit(v)
@@ -136,6 +148,9 @@ func (m *Machine) chargeRecord(key []byte, old, record *Record) {
 	version := uint64(versionBytes + len(key))
 	if old.Revision != 0 {
 		m.charge(old.Writer, func(u *usage) {
+			if old.Index < u.since { // it has never counted
+				return
+			}
 			u.lasting -= min(u.lasting, version+uint64(old.Size))
 			u.values.latest, u.versions.latest = u.values.latest+uint64(old.Size), u.versions.latest+version
 		})

@@ -69,3 +69,23 @@ func TestFutileWritesLeaveOnlySoMuch(t *testing.T) {
 		})
 	}
 }
+
+// H3101, H3103. A firm's large record is deleted while the quota is lifted, or is from before the quota.
+func TestAQuotaCountsOnlyWhatAFirmHasAddedAndKeeps(t *testing.T) {
+	for _, isLifted := range []bool{true, false} {
+		b, own, key := newestBank(t), referencetest.NewClient(founded, "c1", 0), on(0, "large")
+		setQuota := func(mib string) {
+			b.Amend(chartertest.Amended(b.Charter, charter.Change{Kind: charter.SetTerm, Name: "quota-mib", Term: mib}))
+		}
+		if isLifted {
+			setQuota("1")
+		}
+		b.expect(b.Step(own.Put(key, strings.Repeat("v", reference.MaxValue))), "ok")
+		setQuota(map[bool]string{true: "0", false: "1"}[isLifted])
+		if b.expect(b.Step(own.Delete(key)), "ok"); isLifted {
+			b.Wait(2 * time.Hour)
+			setQuota("1")
+		}
+		b.expect(b.Step(own.Put(key, "v")), "ok")
+	}
+}

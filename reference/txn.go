@@ -228,10 +228,14 @@ func (t *Txn) Needs(c *charter.Charter, s charter.Shard) (needs []Need) {
 // Signed reports whether its client has signed it, in this union or in one that this succeeds.
 func (t *Txn) Signed(c *charter.Checker) bool { return hasEverSigned(c, t.Client, t.ID(), t.Signature) }
 
+// IsInRules reports whether a charter's rules have such a transaction.
+func (t *Txn) IsInRules(c *charter.Charter) bool {
+	return !t.Tentative && !t.AtOnce || c.Rules() >= charter.FourthRules
+}
+
 // Counts reports whether a client has signed it, and the checker's rules have such a transaction.
 func (t *Txn) Counts(c *charter.Checker) bool {
-	isInRules := !t.Tentative && !t.AtOnce || c.Charter().Rules() >= charter.FourthRules
-	return isInRules && c.Charter().Is(t.Client, charter.Client) && t.Signed(c)
+	return t.IsInRules(c.Charter()) && c.Charter().Is(t.Client, charter.Client) && t.Signed(c)
 }
 
 // SignTxns is [SignWrites] for transactions that have been closed.

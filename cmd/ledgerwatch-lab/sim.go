@@ -56,6 +56,7 @@ bad disks and disasters.`,
 	// conditions or deletes. There is no gain to measure (journal/bug-w57-late-import-undoes-a-delete.md).
 	cmd.Flags().BoolVar(&opts.NewestRules, "newest-rules", false, "go by the newest rules, from the start or from amid the storm")
 	cmd.Flags().BoolVar(&opts.Payments, "payments", false, "have clients make payments across shards too")
+	cmd.Flags().BoolVar(&opts.Deals, "deals", false, "have clients make and repeat transactions of every kind, amid pauses, leaps of time and all amendments")
 	cmd.Flags().BoolVar(&opts.Readers, "readers", false, "have clients take snapshots, list and watch too")
 	cmd.Flags().BoolVar(&opts.StillAbsent, "still-absent", false, "have clients create keys on the condition that imports use")
 	cmd.Flags().BoolVar(&opts.Keeping, "keeping", false, "narrow the links, amend the terms both ways, and judge which versions the disks keep and free")

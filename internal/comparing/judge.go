@@ -157,18 +157,23 @@ func (j *judge) orReadAgain(ended func(*session.TxnResult, error)) func(*session
 func (j *judge) take(branch session.Branch, r *session.TxnResult, err error) {
 	switch unread, isUnread := errors.AsType[*session.UnreadError](err); {
 	case isUnread && unread.Result.Branch == session.Then:
-		unread.Result.Branch = branch
+		j.restate(unread.Result, branch)
 		j.done(nil, unread)
 	case isUnread:
 		j.done(nil, fmt.Errorf("%w (it compared values at revision %d, and they cannot be read again: %s)", unread.Unwrap(), unread.Result.Revision, unread.Reason.Error()))
 	case err != nil || r.Branch == session.Short:
 		j.done(r, err)
 	case r.Branch == session.Then:
-		r.Branch = branch
+		j.restate(r, branch)
 		j.done(r, nil)
 	default:
 		j.choose(r)
 	}
+}
+
+// restate makes the result of a try that of the caller's branch. The try may have had a further action, to name the lowest key.
+func (j *judge) restate(r *session.TxnResult, branch session.Branch) {
+	r.Branch, r.Effects = branch, r.Effects[:min(len(r.Effects), len(j.txn.Actions(branch)))]
 }
 
 // choose goes on from a try that has read the keys.

@@ -101,7 +101,7 @@ func checkStep(c *charter.Checker, s *reference.Step) error {
 	switch {
 	case int(s.Shard) >= c.Charter().Shards():
 		return errors.New("a step for no shard")
-	case s.Txn != nil && c.Charter().Member(s.Txn.Client) == nil:
+	case s.Txn != nil && (c.Charter().Member(s.Txn.Client) == nil || !s.Txn.IsInRules(c.Charter())):
 		return charter.ErrEarly
 	case s.Txn != nil && !s.Txn.Counts(c):
 		return errors.New("a transaction that its client has not signed")

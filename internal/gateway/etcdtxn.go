@@ -173,12 +173,6 @@ func (r *rpc) transact(q *pb.TxnRequest, reply func(*pb.TxnResponse) proto.Messa
 		r.End(reply(r.response(q, true, 0, nil)), nil)
 		return nil
 	}
-	if write, ok := asOneWrite(&txn); ok {
-		r.perform(r.named(write), func(wrote *client.Result) {
-			r.answer(reply(r.response(q, !wrote.Conflict, wrote.Index, []client.Effect{{Found: wrote.Changed}})), wrote)
-		})
-		return nil
-	}
 	if txn.IdempotencyKey, txn.IdempotencyBody = r.idempotencyKey, r.idempotencyBody; r.mayBeginSTM && r.OnlyReads {
 		txn = session.AtPresent(txn)
 	}
@@ -187,6 +181,15 @@ func (r *rpc) transact(q *pb.TxnRequest, reply func(*pb.TxnResponse) proto.Messa
 			r.describe(result, result.Repeated)
 			r.End(reply(r.response(q, result.Branch == client.Then, result.Revision, result.Effects)), nil)
 		}, r.fail))
+	}
+	if write, ok := asOneWrite(&txn); ok {
+		if r.ifReused == nil { // its first copy may have come over HTTP, as a transaction
+			r.ifReused = func() { r.ifReused = nil; start() }
+		}
+		r.perform(r.named(write), func(wrote *client.Result) {
+			r.answer(reply(r.response(q, !wrote.Conflict, wrote.Index, []client.Effect{{Found: wrote.Changed}})), wrote)
+		})
+		return nil
 	}
 	switch write, isSwap := r.asSwap(&txn); {
 	case isSwap:

@@ -53,7 +53,9 @@ func (g *Gateway) serveTxn(w http.ResponseWriter, r *http.Request) *Problem {
 	}
 	c := g.webCall(w, r)
 	result, problem := await(func(then func(*client.TxnResult, *Problem)) { c.startTxn(txn, then) })
-	if problem != nil {
+	if problem != nil && problem.Reason == errReused.Reason {
+		return c.repeatAsWrite(w, &txn)
+	} else if problem != nil {
 		return problem
 	}
 	a := TxnAnswer{
@@ -83,6 +85,29 @@ func (g *Gateway) serveTxn(w http.ResponseWriter, r *http.Request) *Problem {
 	}
 	front.IfCrowded(w, crowded)
 	front.SendJSON(w, code, a)
+	return nil
+}
+
+// repeatAsWrite answers a transaction whose idempotency key is in use. Its first copy may have come over etcd's API, and been made as one write.
+func (c *call) repeatAsWrite(w http.ResponseWriter, txn *client.Txn) *Problem {
+	write, ok := asOneWrite(txn)
+	if !ok || write.Kind == client.Add {
+		return errReused
+	}
+	write.IdempotencyKey = txn.IdempotencyKey
+	wrote, problem := c.do(write)
+	if problem != nil {
+		return problem
+	}
+	a := TxnAnswer{Outcome: OK, Branch: client.Else.String(), Revision: wrote.Index, Repeated: wrote.Repeated, Results: []TxnEffect{}, Receipt: wrote.Receipt()}
+	if !wrote.Conflict {
+		a.Branch, a.Succeeded, a.Results = client.Then.String(), true, append(a.Results, showEffect(txn.Then[0], client.Effect{Found: wrote.Changed}))
+	}
+	if wrote.Repeated {
+		w.Header().Set(RepeatedHeader, "true")
+	}
+	front.IfCrowded(w, errUntold)
+	front.SendJSON(w, http.StatusOK, a)
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
@@ -93,4 +94,24 @@ func TestARepeatIsNotToldThatItsReadOfThePastIsDenied(t *testing.T) {
 	if _, err := book("chf"); status.Code(err) != codes.PermissionDenied {
 		t.Error("a Txn that was never allowed ends with", err)
 	}
+}
+
+// W3124.
+func TestATxnOfOneWriteIsRepeatedAtTheOtherDoor(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 1)
+	c := dial(t, g, nil)
+	byEtcd := func(key string) string {
+		return fmt.Sprint(must(c.Txn(named(t, "once")).Then(etcd.OpPut(key, "v")).Commit()).Header.Revision)
+	}
+	byHTTP := func(code int, key, value string) string {
+		return door{t, g}.want(code, "POST", gateway.TxnPath, fmt.Sprintf(`{"then": [{"put": %q, "value": %q}]}`, key, value), gateway.IdempotencyHeader, "once").body
+	}
+	if first, again := byEtcd("a"), byHTTP(200, "a", "v"); !strings.Contains(again, first) {
+		t.Errorf("the repeat of revision %s gets %.200s", first, again)
+	}
+	if first, again := byHTTP(200, "b", "v"), byEtcd("b"); !strings.Contains(first, again) {
+		t.Errorf("the repeat of %.200s gets revision %s", first, again)
+	}
+	byHTTP(422, "a", "other")
 }

@@ -22,6 +22,8 @@ import (
 //
 //	text = ["the unfinished "] ID [" up to revision " the newest write of the series] [" after restore " how many the union had had] {" or " ID}
 //
+// An unfinished one has " from " and the ID that it continues after its own, since files that end at one state may begin at different ones.
+//
 // The further IDs are of exports that had the same newest write. Nothing says which came first, so the series may go on from any.
 type bookmark struct{ key, text string }
 
@@ -31,6 +33,7 @@ const (
 	afterRestore  = " after restore "
 	upTo          = " up to revision "
 	orExport      = " or "
+	fromExport    = " from "
 
 	// mostIDs bounds those of one bookmark.
 	mostIDs = 8
@@ -71,6 +74,15 @@ func (b *bookmark) predatesARestore(c *charter.Charter) bool {
 }
 
 func (b *bookmark) isFinished() bool { return !strings.HasPrefix(b.text, underWay) }
+
+// finishedBy returns the text once the changes since an export are in. If other changes were begun, it stays unfinished.
+func (b *bookmark) finishedBy(since string) string {
+	text := strings.Replace(b.text, fromExport+since, "", 1)
+	if strings.Contains(text, fromExport) {
+		return b.text
+	}
+	return strings.TrimPrefix(text, underWay)
+}
 
 func (b *bookmark) id() string {
 	id, _, _ := strings.Cut(strings.TrimPrefix(b.text, underWay), " ")

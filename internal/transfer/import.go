@@ -129,7 +129,7 @@ func (s *spool) create(ctx context.Context, origin *export.Origin, done *Importe
 func (s *spool) replace(ctx context.Context, origin *export.Origin, at *bookmark, done *Imported) error {
 	if at.id() != origin.ID {
 		// Any change is newer than all that came before.
-		text := underWay + s.bookmarkText(origin.ID, cmp.Or(s.newest, at.newest()))
+		text := underWay + s.bookmarkText(origin.ID+fromExport+origin.Since, cmp.Or(s.newest, at.newest()))
 		if changesNothing := len(s.seen) == 0 || s.newest == at.newest() && s.newest != unknownRevision; changesNothing {
 			text += at.besides(origin.ID)
 		}
@@ -140,7 +140,7 @@ func (s *spool) replace(ctx context.Context, origin *export.Origin, at *bookmark
 	if err := s.send(ctx, at, done); err != nil {
 		return err
 	}
-	return s.move(ctx, at, strings.TrimPrefix(at.text, underWay))
+	return s.move(ctx, at, at.finishedBy(origin.Since))
 }
 
 // mayReplace returns an error unless an export of changes is the next in its series, and can undo no other client's write meanwhile.
@@ -164,7 +164,7 @@ func (s *spool) mayReplace(origin *export.Origin, at *bookmark) error {
 	switch {
 	case at.predatesARestore(c):
 		return errors.New("a shard has been restored since the last import, and may have lost some of it: import the series again, from its full export on")
-	case at.names(origin.ID), at.names(origin.Since) && at.isFinished():
+	case at.names(origin.ID) && !strings.HasPrefix(at.finishedBy(origin.Since), underWay), at.names(origin.Since) && at.isFinished():
 		return nil
 	case at.text == "":
 		return fmt.Errorf("it continues export %.16s, which has not been imported here: import the full export first", origin.Since)

@@ -262,3 +262,23 @@ func TestASeriesUndoesNothingOfAnother(t *testing.T) {
 		to.has("a/x", "3")
 	}
 }
+
+// L3121. Two files of changes end at one revision, and the longer is interrupted.
+func TestOnlyItsOwnFileFinishesAnImport(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, 1), start(t, 1, only("c1", ""))
+	days := from.series("a/", records{"a/x": "monday"}, records{"a/x": "tuesday"})
+	cut := must(from.c1.Put(labtest.Context(t), []byte("a/y"), []byte("wednesday"))).Revision
+	both, last := from.export(transfer.ExportOptions{Since: days[0], Revision: cut}), from.export(transfer.ExportOptions{Since: days[1], Revision: cut})
+	must(to.load(days[0]))
+	batches := 0
+	to.before = func(r *http.Request) {
+		if r.URL.Path == gateway.LoadPath {
+			if batches++; batches == 2 {
+				to.refuses(string(must(os.ReadFile(last))), "finish each")
+			}
+		}
+	}
+	must(to.load(both))
+	to.has("a/x", "tuesday")
+}

@@ -92,3 +92,26 @@ func TestTheTallyOutlastsAProgramThatKeepsNone(t *testing.T) {
 		t.Errorf("%d receipts of 4 are left", len(found))
 	}
 }
+
+// L3122.
+func TestDamageToTheReceiptsOwnFilesIsReported(t *testing.T) {
+	for name, spoil := range map[string]func(path string, content []byte) error{
+		"missing": func(path string, _ []byte) error { return os.Remove(path) },
+		"cut":     func(path string, content []byte) error { return os.Truncate(path, int64(len(content)/2)) },
+		"flipped": func(path string, content []byte) error {
+			content[10] ^= 1
+			return os.WriteFile(path, content, 0o600)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			addSome(dir, 1, 2)
+			addSome(dir, 3, 4)
+			path := must(filepath.Glob(filepath.Join(dir, "*.blob")))[0]
+			must(0, spoil(path, must(os.ReadFile(path))))
+			if _, err := Open(dir, day, slog.Default()); err == nil || !strings.Contains(err.Error(), "damage") {
+				t.Fatalf("opening it gave %v", err)
+			}
+		})
+	}
+}

@@ -91,7 +91,7 @@ func checkTally(dir, path string, o *pebble.Options) error {
 		return nil
 	}
 	o = o.Clone()
-	o.ReadOnly = true
+	o.ReadOnly, o.EventListener = true, &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}} // the read fails too
 	db, err := pebble.Open(dir, o)
 	if err != nil {
 		return err
@@ -99,6 +99,10 @@ func checkTally(dir, path string, o *pebble.Options) error {
 	found, err := countIn(db)
 	if err == nil && found < want {
 		err = fmt.Errorf("damage has lost %d of them: %s%s", want-found, remedy, path)
+	} else if err == nil {
+		if err = checkBlobs(db, o.FS, dir); err != nil {
+			err = fmt.Errorf("damage has lost some of them (%w): %s%s", err, remedy, path)
+		}
 	}
 	return errors.Join(err, db.Close())
 }

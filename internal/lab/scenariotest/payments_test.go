@@ -203,3 +203,16 @@ func readAfterPuts(t *testing.T, pingsWait time.Duration) {
 		}
 	})
 }
+
+// H3142.
+func TestARepeatDoesNotBackdateAClientsNextTransaction(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		once := session.Op{Kind: reference.Put, Key: []byte("k"), IdempotencyKey: "once"}
+		s.must(alice, once)
+		s.Wait(25 * second)
+		s.forget(alice)
+		s.isBeyondPromise = true // the oracle takes the repeat of a put for a second write
+		s.must(alice, once)
+		s.mustCommit(session.Txn{Then: []session.Action{{Kind: reference.Put, Key: []byte("next")}}})
+	})
+}

@@ -58,9 +58,9 @@ type balance struct {
 }
 
 // checkPayments judges the versions in the final ledgers by what a payment means, and what clients were told by those versions.
-// It has nothing to say once a `recover` has lost entries, since that may tear transactions.
+// A `recover` that has lost entries may tear the transactions of its shard, so those are left out (K37).
 func (w *world) checkPayments() {
-	if !w.Payments || w.hasLostEntries {
+	if !w.Payments {
 		return
 	}
 	versions := map[string][]reference.Change{}
@@ -72,15 +72,23 @@ func (w *world) checkPayments() {
 	var balances [accounts][]balance
 	moves := map[uint64][accounts]int64{}
 	for i := range accounts {
-		balances[i] = w.checkAccount(i, versions[string(w.account(i))], moves)
+		if !w.mayHaveLost(w.account(i)) {
+			balances[i] = w.checkAccount(i, versions[string(w.account(i))], moves)
+		}
 	}
 	for _, y := range w.payments.made {
-		w.checkPayment(y, versions[y.record], moves)
+		if !slices.ContainsFunc([][]byte{[]byte(y.record), w.account(y.from), w.account(y.to)}, w.mayHaveLost) {
+			w.checkPayment(y, versions[y.record], moves)
+		}
 	}
-	for _, revision := range slices.Sorted(maps.Keys(moves)) {
+	if len(moves) > 0 && !w.hasLostEntries {
+		revision := slices.Min(slices.Collect(maps.Keys(moves)))
 		w.breach(allOrNone, "at revision %d the accounts change by %v, and no record is put", revision, moves[revision])
 	}
 	for _, s := range w.payments.sightings {
+		if w.mayHaveLost(w.account(s.account)) {
+			continue
+		}
 		var truth balance
 		for _, b := range balances[s.account] {
 			if b.revision <= s.asOf {

@@ -154,7 +154,7 @@ func (w *world) destroy(_ *machine, d time.Duration) {
 	for seat, id := range seats {
 		if seat != spared {
 			w.replaceDisk(w.machines[id], disk.NewMemory(), w.upTo(d))
-		} else if w.shards == 1 && w.oneIn(2) {
+		} else if (w.shards == 1 || w.Deals) && w.oneIn(2) {
 			w.note("disasters with no survivor")
 			w.takeBack(w.machines[id], w.someBackup(w.machines[id]), w.upTo(d))
 		}

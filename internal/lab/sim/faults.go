@@ -55,6 +55,9 @@ func (w *world) beginStorm() {
 	} {
 		w.storm.faults = append(w.storm.faults, slices.Repeat([]fault{f}, pick(w, 0, 0, 1, 2))...)
 	}
+	for i := 0; i < len(upheavals) && w.Deals; i++ {
+		w.storm.faults = append(w.storm.faults, slices.Repeat(upheavals[i:i+1], pick(w, 0, 1, 2, 4))...)
+	}
 	often := func(isWanted bool, f fault) {
 		if isWanted {
 			w.storm.faults = append(w.storm.faults, slices.Repeat([]fault{f}, 1+len(w.storm.faults)/3)...)

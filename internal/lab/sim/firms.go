@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/member"
 	"quayside.example/ledgerwatch/internal/ranking"
@@ -32,7 +33,7 @@ func (w *world) amend(changes ...charter.Change) {
 			w.council.isAmending = false
 			return true
 		}
-		for _, p := range pick(w, w.clients...).running {
+		for _, p := range pick(w, w.clients[:firstClients]...).running {
 			p.do(func() { p.session.Publish(signed) })
 		}
 		return false
@@ -91,7 +92,7 @@ func (w *world) recoverLate(*machine, time.Duration) {
 }
 
 func (l *ledger) recovery(epoch uint64) charter.Change {
-	return charter.Change{Kind: charter.Recover, Shard: l.shard, Epoch: epoch, Term: dawn.Add(l.w.now).Format(time.RFC3339)}
+	return charter.Change{Kind: charter.Recover, Shard: l.shard, Epoch: epoch, Term: l.w.wall().Format(time.RFC3339)}
 }
 
 // recoverAfter is how long the firms watch a shard that has lost two members.
@@ -141,6 +142,9 @@ func (l *ledger) markOldDisks(r *charter.Recovery) {
 }
 
 func (l *ledger) canCarryOut(r *charter.Recovery, hasSurvivor bool) bool {
+	if closing.Recovery(l.w.charter, l.present, l.w.wall()) == nil { // it has lapsed
+		return false
+	}
 	if r.Survivor != 0 {
 		return hasSurvivor && !l.isLost(l.present.Seats[l.present.Seats.Of(r.Survivor)])
 	}

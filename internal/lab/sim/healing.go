@@ -147,7 +147,7 @@ func (w *world) awaitHome() (isDone bool) {
 		}
 		return false
 	}
-	if w.Payments && slices.ContainsFunc(w.ledgers, (*ledger).hasLeftovers) {
+	if (w.Payments || w.Deals) && slices.ContainsFunc(w.ledgers, (*ledger).hasLeftovers) {
 		if w.result.Home > homeWithin+reference.Memory {
 			w.breach(locksEnd, "a transaction still holds a lock, or has not been forgotten")
 		}

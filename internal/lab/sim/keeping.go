@@ -41,7 +41,7 @@ func (w *world) setTerms(length time.Duration, names ...string) {
 
 // moveHorizon notes the most that may have expired, by any terms that a ledger or a running server still goes by.
 func (w *world) moveHorizon() (isLast bool) {
-	oldest, clock := w.charter.Version(), reference.TimeOf(dawn.Add(w.now))
+	oldest, clock := w.charter.Version(), reference.TimeOf(w.wall())
 	for _, m := range w.servers {
 		for _, p := range m.running {
 			oldest = min(oldest, p.checker.Charter().Version())

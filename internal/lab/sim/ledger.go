@@ -15,6 +15,8 @@ import (
 
 // A ledger is what the oracle knows of one shard.
 type ledger struct {
+	hasLost bool // final entries, to a `recover`
+
 	w         *world
 	shard     charter.Shard
 	entries   map[reference.Point]*reference.Entry // all that were ever sent, of any branch
@@ -203,7 +205,8 @@ func (l *ledger) certified(e *epoch.Epoch) {
 		w.note("eras")
 	}
 	if l.isOrdered(e) {
-		w.hasLostEntries = w.hasLostEntries || e.Base.Index < l.end().Index
+		l.hasLost = l.hasLost || e.Base.Index < l.end().Index
+		w.hasLostEntries = w.hasLostEntries || l.hasLost
 		l.line = l.line[:min(e.Base.Index, l.end().Index)+1]
 	}
 	if !l.leadsTo(l.end(), e.Base) {

@@ -64,7 +64,7 @@ func (w *world) callAtRandom() {
 
 // call has some client make a call, and records it.
 func (w *world) call(op session.Op, timeout time.Duration, done func(isAnswered bool)) {
-	for _, p := range pick(w, w.clients...).running {
+	for _, p := range pick(w, w.clients[:firstClients]...).running {
 		p.call(op, timeout, func(_ *session.Result, err error) { done(err == nil) })
 	}
 }

@@ -35,7 +35,7 @@ func (w *world) adopt(c *charter.Charter) {
 }
 
 func (w *world) playRound() (isLast bool) {
-	w.council.Step(dawn.Add(w.now), func(a, b charter.ID) bool {
+	w.council.Step(w.wall(), func(a, b charter.ID) bool {
 		return !w.machines[a].running[0].isPaused() && w.now >= w.link(a, b).cutUntil
 	})
 	return false

@@ -49,6 +49,9 @@ func (w *world) drawPlan() {
 	if w.Payments {
 		w.shards++
 	}
+	if w.Deals {
+		w.shards, w.callEvery = pick(w, 3, 5, 8), max(w.callEvery, 100*ms)
+	}
 	if w.largeValue = 2000; w.oneIn(30) {
 		w.largeValue, w.callEvery = 900_000, 100*ms
 	}
@@ -56,9 +59,12 @@ func (w *world) drawPlan() {
 		w.theme, w.firms, w.size, w.shards, w.stormFor, w.latency, w.syncIn, w.retention, w.absence)
 }
 
+// firstClients are those that a union is founded with. No amendment revokes them.
+const firstClients = 2
+
 // found makes the charter, and starts its members.
 func (w *world) found() {
-	c, _ := chartertest.New(w.firms, w.size, 2, w.shards, func(d *charter.Draft) {
+	c, _ := chartertest.New(w.firms, w.size, firstClients, w.shards, func(d *charter.Draft) {
 		d.Rules = w.rules
 		d.Limits = charter.DraftLimits{
 			Retention: charter.Duration(w.retention), Absence: charter.Duration(w.absence), History: charter.Duration(w.history),

@@ -177,7 +177,7 @@ func (m *machine) kill() {
 }
 
 func (p *process) Now() time.Duration          { return p.w.now - p.began }
-func (p *process) Wall() time.Time             { return dawn.Add(p.w.now + p.skew) }
+func (p *process) Wall() time.Time             { return p.w.wall().Add(p.skew) }
 func (*process) Congested(transport.Peer) bool { return false }
 func (*process) Sent() transport.Tally         { return transport.Tally{} }
 

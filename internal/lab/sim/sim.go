@@ -31,6 +31,7 @@ type Options struct {
 	StillAbsent bool      // has clients create keys on that condition too, as imports do
 	Readers     bool      // has clients take snapshots, list and watch too (readers.go)
 	Payments    bool      // has clients make payments across shards too (payments.go, books.go)
+	Deals       bool      // has them make transactions of every width and manner, amid pauses, leaps of time and all amendments (deals.go, upheavals.go)
 	Upkeep      bool      // has the firms keep amending, and a client challenge old vouches (upkeep.go)
 	Keeping     bool      // has narrow links and changing terms, and judges what disks keep and free (keeping.go)
 	NewestRules bool      // has the union go by those: from the start if the seed's tens are even, and otherwise from amid the storm
@@ -81,6 +82,7 @@ type world struct {
 	rand   *rand.Rand
 
 	now      time.Duration
+	leapt    time.Duration // by how much the true time has, while no machine ran
 	queue    queue
 	serial   uint64 // orders simultaneous events, and names connections
 	hasEnded bool
@@ -103,6 +105,7 @@ type world struct {
 	load     load
 	readers  readers
 	payments payments
+	dealings dealings
 	upkeep   upkeep
 	ledgers  []*ledger // by shard
 	words    map[tenure]*words
@@ -142,6 +145,9 @@ func (w *world) play() {
 	if w.Payments {
 		w.beginPayments()
 	}
+	if w.Deals {
+		w.beginDeals()
+	}
 	if w.NewestRules {
 		w.until(time.Second, w.switchRules)
 	}
@@ -164,7 +170,16 @@ func (w *world) play() {
 	}
 	w.checkReaders()
 	w.checkPayments()
+	if w.Deals {
+		w.checkDeals()
+	}
+	if w.Deals || w.Payments {
+		w.checkNoTears()
+	}
 }
+
+// wall returns the true time.
+func (w *world) wall() time.Time { return dawn.Add(w.now + w.leapt) }
 
 // breach ends the run, at the first promise that is broken.
 func (w *world) breach(promise, format string, args ...any) {

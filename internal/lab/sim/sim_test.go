@@ -47,6 +47,22 @@ func TestPaymentsKeepTheBooks(t *testing.T) {
 	}
 }
 
+// W3221.
+func TestDealsOfEveryKindAreAnsweredTruly(t *testing.T) {
+	survey := sim.RunMany(t.Context(), 1, 1, 14, runtime.GOMAXPROCS(0), sim.Options{Deals: true, NewestRules: true}, func(r sim.Result) {
+		if r.Broken != nil {
+			t.Errorf("`ledgerwatch-lab sim --deals --newest-rules --seed %d` breaks %v", r.Seed, r.Broken)
+		}
+	})
+	for _, what := range []string{
+		"wide deals made", "deals else", "deals short", "deals refused", "deals unknown", "deals repeated", "deaths of gateways", "long pauses", "leaps of time", "amendments", "eras",
+	} {
+		if survey.Counts[what] == 0 {
+			t.Errorf("these seeds have no %s", what)
+		}
+	}
+}
+
 func TestTheNewestRulesKeepEveryPromise(t *testing.T) {
 	sim.RunMany(t.Context(), 1, 1, 6, runtime.GOMAXPROCS(0), sim.Options{Payments: true, Readers: true, NewestRules: true}, func(r sim.Result) {
 		if r.Broken != nil {
