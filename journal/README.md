@@ -219,7 +219,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l1244-a-backdated-block.md](bug-l1244-a-backdated-block.md): one councillor could choose a block's time, and so use a `recover` that had long lapsed.
 - [bug-l2040-history-lost-in-a-move.md](bug-l2040-history-lost-in-a-move.md): servers that were filling believed each other that versions had expired.
 - [bug-l2041-a-late-commit-cuts-history.md](bug-l2041-a-late-commit-cuts-history.md): a fill stopped at an old revision that stood in front of newer ones.
-- [bug-l2320-hours-late-under-earlier-rules.md](bug-l2320-hours-late-under-earlier-rules.md): open: what is left of L2041 before rules 4.
+- [bug-l2320-hours-late-under-earlier-rules.md](bug-l2320-hours-late-under-earlier-rules.md): what was left of L2041 before rules 4.
 - [bug-k2-evictions-lose-versions.md](bug-k2-evictions-lose-versions.md): an eviction now waits until two other members have the old versions.
 - [bug-l2240-the-last-full-member-evicted.md](bug-l2240-the-last-full-member-evicted.md): the check for K2 refuses that, at gateways too.
 - [bug-l2391-evictions-signed-unchecked.md](bug-l2391-evictions-signed-unchecked.md): `propose` and `approve` signed an eviction that `publish` refuses.
@@ -228,7 +228,6 @@ The README lists [those that are open](../README.md#known-issues).
 
 **Wrong answers (W)**
 
-- [bug-w185-a-version-repeats.md](bug-w185-a-version-repeats.md): after a restore, a comparison of `version` can hold for another value.
 - [bug-w33-a-mistaken-recover.md](bug-w33-a-mistaken-recover.md): after a mistaken `recover`, a client cut off with the old members read stale values.
 - [bug-w2400-h2401-watches-after-a-pause.md](bug-w2400-h2401-watches-after-a-pause.md): Python got another watch's events, and new watches were cancelled or silently dead.
 - [bug-w185-a-version-repeats.md](bug-w185-a-version-repeats.md): after a restore, a comparison of `version` could hold for another value.

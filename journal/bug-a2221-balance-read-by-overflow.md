@@ -1,6 +1,6 @@
 # A2221, A2203: a firm read a hidden balance by adding up to overflow
 
-> **Current.** Fixed under rules 4. Earlier rules keep no sum, so their servers cannot prevent it.
+> **Current.** Fixed under rules 4. Under earlier ones, leaders refuse all but a slow form.
 
 **Found by** two independent, model-run tests: of clients and connectors, and of the core.
 
@@ -14,4 +14,7 @@
 
 **Limits.** Smaller adds are not summed, and 2³⁸ of them would reach overflow. A balance of over 2⁶¹ can still be found, as can a lower one by several firms together.
 
-**Test.** `TestWhatABlindClientMayAddDoesNotDependOnTheBalance`. `TestCreditsRevealNoBalanceUnderEarlierRules` is marked.
+**Earlier rules** keep no sum. So each leader keeps one in memory, for a firm and its shard, and leaves out what would take it past 2⁵⁷. Such a call ends as "unknown".
+Overflow then takes 64 restarts or new leaders. No server can see further back, as ledgers last an hour. A leader of 13fd760d keeps no sum.
+
+**Tests.** `TestBlindCreditsStayFarFromOverflowUnderEarlierRules`, `TestWhatABlindClientMayAddDoesNotDependOnTheBalance`. `TestCreditsRevealNoBalanceUnderEarlierRules` is marked.

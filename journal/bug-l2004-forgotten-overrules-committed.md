@@ -1,6 +1,6 @@
 # L2004: a restore of one shard made money between two others
 
-> **Current.** Fixed under rules 4. Under earlier rules a narrow race remains.
+> **Current.** Fixed. Under earlier rules a rogue or a server of 13fd760d can still do it.
 
 **Found by** an independent, model-run test of the tools for disasters.
 
@@ -16,6 +16,9 @@ Under earlier rules servers hold the word back (`internal/member/inquest.go`) un
 
 **Cost.** Such a transaction keeps its locks until all its participants answer.
 
-**Limits.** Under earlier rules, a coordinator that has outlived the recovery can still deliver the lost vote at that moment, and a rogue or a server of 13fd760d can deliver the word early. Those rules abort on that word, whoever brings it, so nothing more can be done.
+A coordinator that had outlived the recovery could still deliver the lost vote at that moment. So under those rules a leader takes neither that vote nor the word from a client.
 
-**Tests.** `TestARecoveredShardDoesNotAbortWhatAnotherHasCommitted`, `TestAShardInDoubtDoesNotCommitByWhatWasLost`, `TestTwoRecoveriesTearNoPayment` and `TestARecoveryTearsNoPaymentBetweenOtherShards`. `TestARecoveryTearsNoPaymentUnderEarlierRules` is marked.
+**Limits.** Those rules abort on that word, whoever brings it, and some server must. A leader cannot see whether that server has held its inquest, as a vote does not show when it was asked for.
+So a rogue or a server of 13fd760d can deliver the word early. One that was paused through the whole restore can deliver the vote late.
+
+**Tests.** `TestARecoveredShardDoesNotAbortWhatAnotherHasCommitted`, `TestAShardInDoubtDoesNotCommitByWhatWasLost`, `TestTwoRecoveriesTearNoPayment`, `TestARecoveryTearsNoPaymentBetweenOtherShards` and `TestALateCoordinatorTearsNoPayment`. `TestARecoveryTearsNoPaymentUnderEarlierRules` is marked.

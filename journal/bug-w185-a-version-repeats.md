@@ -1,6 +1,6 @@
 # W185: after a restore, a comparison of `version` could hold for another value
 
-> **Current.** Fixed under rules 4.
+> **Current.** Fixed under rules 4, and refused under earlier ones.
 
 **Found by** an independent, model-run test of the documented limits, at 13fd760d.
 
@@ -12,6 +12,8 @@
 
 **Cost.** Such a key's `version` is no longer a count of its puts, even if the restore lost nothing. On a recovered shard, a get that follows a put of its key in one branch takes a further read.
 
-**Left.** Earlier rules fix the count. A gateway cannot tell from which history a caller has its number, so it could only refuse every comparison of a version on that shard, for good.
+**Earlier rules** fix the count, and a client cannot tell from which history a caller has its number. So it refuses, as invalid, every comparison with a version above 0 on a shard that a `recover` with a base has named, unless the key's revision is compared too.
 
-**Tests.** `TestNoVersionRepeatsAfterARestore`. `TestNoVersionRepeatsAfterARestoreUnderEarlierRules` is marked.
+**Limit.** The switch to rules 4 ends that refusal, though such a restore made no version leap. A caller must not keep a version from before both.
+
+**Tests.** `TestNoVersionRepeatsAfterARestore`, `TestNoVersionIsComparedAfterARestoreUnderEarlierRules`.

@@ -1,6 +1,6 @@
 # W2026: a drafter's slow clock hid a recovery from readers
 
-> **Current.** Fixed under rules 4. Under earlier rules only the commands prevent it.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of other stores' public reports, at 13fd760d.
 
@@ -21,9 +21,11 @@ Under earlier rules the commands refuse a lossy `recover` that is dated before i
 **Cost.** Eight bytes in a recovered shard's header. Under earlier rules, a `recover` must be drafted again if most members restart meanwhile.
 
 **A second slow clock.** The members' time is at most a second after the slowest of three, so the bug returned if a member was as slow as the drafter, or a rogue said so.
-Now a leader gives a new era no time while one clock is over a second behind the other two. The shard's transactions and listings wait until that member is replaced or put right. Transactions go by the later time too.
+Now a leader gives a new era no time while [the union's](the-unions-time.md) is in doubt. The shard's transactions and listings wait meanwhile.
 
-**What remains.** Under rules 4 it takes a backdated `recover`, and also two slow members or a rogue that holds the base and leads.
-Under earlier rules the state has no room for the time, and the commands' check fails if the members are gone, or are of 13fd760d, which does not say since when it has stopped.
+**Earlier rules** have no room in the state for that time, and the commands' check fails if the members are gone. So each member refuses revisions below the first entry of the era that it has run, but at most those of the hour in which the `recover` could take effect.
+After two members have restarted or been replaced, more of that hour is thus "compacted" than need be.
 
-**Tests.** `TestADraftersSlowClockHidesNoRecoveryFromReaders`, `TestTwoSlowClocksHideNoRecoveryFromReaders` and `TestARecoverFromAWrongClockIsHeldBack`. `TestABackdatedRecoverHidesNothingUnderEarlierRules` is marked as expected to fail.
+**What remains.** It takes a backdated `recover`, and also most clocks as slow after all servers were down, or a rogue that holds the base and leads.
+
+**Tests.** `TestADraftersSlowClockHidesNoRecoveryFromReaders`, `TestTwoSlowClocksHideNoRecoveryFromReaders` and `TestARecoverFromAWrongClockIsHeldBack`; `TestABackdatedRecoverHidesNothingUnderEarlierRules`.

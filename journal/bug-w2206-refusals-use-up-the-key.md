@@ -14,6 +14,7 @@ At first a gateway that had not heard of rules 4 gave its repeat 422 (W2507). No
 
 **Cost.** That put then has a transaction's receipt.
 
-**Left.** Earlier rules have no write that can fail and leave no memo. A name of its own for the blank put would let a different write pass under the same key. The 422 is a refusal, and says to draw another.
+**Left.** Earlier rules have no write that can fail and leave no memo. A name of its own for the blank put would let a different write pass under the same key. Nor can a gateway refuse on reading that the key exists: the put may be the repeat of the one that created it, and only asking for its memo shows that, which leaves one.
+Nothing false is answered, and nothing is written. The 422 is a refusal, and says to draw another.
 
 **Tests.** `TestARefusedBlankPutLeavesItsIdempotencyKeyUnused`, `TestAGatewayOfEarlierRulesFindsTheMemoOfABlankPut`. `TestARefusedBlankPutLeavesItsKeyUnusedUnderEarlierRules` is marked.

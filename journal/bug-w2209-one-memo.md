@@ -15,7 +15,8 @@ We first mended W2007, W2012 and C2006 each within the chain, and this case rema
 
 **Cost.** With an idempotency key, a branch that only reads takes a second round trip, and starts again if a compared key changes meanwhile.
 
-**What is left.** Under rules 1 to 3 no gateway can tell that a memo has lapsed. So a chain may end only within an hour of its first try, and a later copy only looks for the outcome, or is refused.
-That blocks such a key for a day. An outcome is then found for at least 23 hours, so the bug remains in the last hour. A shorter bound would refuse the retries that follow an ordinary outage.
+**Earlier rules.** A chain may end only within an hour of its first try, and a minute of its second. A later copy only looks for the outcome, or is refused, which blocks such a key for a day.
+In that last hour a repeat reads afresh. So before it takes a branch, it looks for the next try's memo in the other one. If a memo is older than the read before it, the answer is "unknown".
+That costs one more round, unless the other branch does not write, or both would file the memo under one key. A chain of three tries or more can still lose the last minute of its day.
 
-**Tests.** `TestAChainThatWasLeftLongAgoDoesNotGoOn`, `TestAComparedValueLeavesAMemoOnlyWithItsOutcome`, `TestALateRepeatGetsItsOutcomeThoughAComparedValueHasChanged`. `TestAChainsOutcomeIsFoundForADayUnderEarlierRules` is marked.
+**Tests.** `TestAChainThatWasLeftLongAgoDoesNotGoOn`, `TestAComparedValueLeavesAMemoOnlyWithItsOutcome`, `TestALateRepeatGetsItsOutcomeThoughAComparedValueHasChanged`, `TestAChainsOutcomeIsFoundForADayUnderEarlierRules`.

@@ -1,6 +1,6 @@
 # W2702, W2704: repeats of an etcd Txn that reads at a revision
 
-> **Current.** Fixed, but W2704 only under rules 4.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of the core.
 
@@ -12,6 +12,9 @@
 
 **Cost.** A first copy hears "unknown" too. Asking for the memo without the writes would leave a false one.
 
-**Left.** Before rules 4, a gateway of 13fd760d would refuse a true repeat under the new memo, and advise another key. With a key, a future revision in a branch that writes fails the Txn even if that branch is not taken. That is a true refusal.
+**Earlier rules.** A gateway of 13fd760d would refuse a true repeat under the new memo. So the old one stays, and a transaction that does nothing else first files the whole request under a name of its own.
+That costs a round. If the first copy filed none, as it had no such reads or went through an older gateway, one with the same writes still counts as its repeat.
 
-**Tests.** `TestARepeatIsNotToldThatItsRevisionIsCompacted`, `TestATxnWithOtherReadsOfThePastIsNoRepeat`, `TestATxnThatReadsThePastIsRepeatedAcrossTheSwitch`. `TestOtherReadsOfThePastAreNoRepeatUnderEarlierRules` is marked.
+**Left.** With a key, a future revision in a branch that writes fails the Txn even if that branch is not taken. That is a true refusal.
+
+**Tests.** `TestARepeatIsNotToldThatItsRevisionIsCompacted`, `TestATxnWithOtherReadsOfThePastIsNoRepeat`, `TestATxnThatReadsThePastIsRepeatedAcrossTheSwitch`, `TestOtherReadsOfThePastAreNoRepeatUnderEarlierRules`.

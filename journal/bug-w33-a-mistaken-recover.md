@@ -12,4 +12,7 @@
 
 **Cost.** Shards stop when half the councillors have been away for the lease, and such a `recover` can wait as long.
 
+**Why earlier rules cannot refuse.** The members and the client see just what they see when the council and the other firms are down, and those rules promise service then.
+To stop after some time would be a lease. That is safe only if the new era waits as long, and a councillor of 13fd760d certifies one on a single server's signature, and grants none. Once all are upgraded, the switch is that refusal.
+
 **Tests.** `TestAMistakenRecoverGivesNoStaleRead`, `TestARecoverOutlastsALeaseThatWasShortenedUnseen`, `TestAMemberThatHearsOfALapsedRecoverStops` and `TestFiveCouncillorsOfEightRenewALease`. `TestAMistakenRecoverGivesNoStaleReadUnderEarlierRules` is marked as expected to fail.

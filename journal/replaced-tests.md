@@ -1369,3 +1369,6 @@ Of two tests that were marked, L3002's now demands the refusal and one payment, 
 - The simulator's firms name a tail as the base if the commands would, and mark a lost member's disk as old even if it ends at the base. Servers now wait in both cases. No limit or assertion changed.
 
 **With the deals.** The simulator's firms sign a `recover` again once it has lapsed, and its books are now judged on the shards that have lost nothing (K37). No seed of an older test has changed.
+
+**Refusals under earlier rules, not yet judged.** The marked tests of W185, W2209 and L2320 demanded other results of those rules. Their successors in `olderrules_test.go` demand the refusal, and L2320's read the versions back.
+Under rules 3 `TestACommitThatIsHoursLateHidesNoChanges` shortens `history` after its puts, which would otherwise be refused.

@@ -28,7 +28,7 @@ These were weighed on paper, and none was built.
 
 Rules 1 to 3 record neither, and their roots never change. A union that switches carries such versions for one more `history`. For those:
 
-- A shard that has had transactions keeps versions an hour longer. A later commit still costs versions ([L2320](bug-l2320-hours-late-under-earlier-rules.md)).
+- A shard that has had transactions keeps versions a thirtieth longer, and refuses writes while a commit could be later than that ([L2320](bug-l2320-hours-late-under-earlier-rules.md)).
 - What the shortest term could have let expire is passed over once *whole* members of two firms deny it. One of them is honest, and an honest whole member lacks nothing that the shard keeps.
 - With one whole member, every member and home server must deny it too. With none, so must every server that has ever been home, unless it is evicted. Silence never counts for those.
 

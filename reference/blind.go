@@ -12,15 +12,21 @@ import (
 // Limit: those up to leastCounted are left out, so that most take no room in the state. It takes 2^38 of them to reach overflow.
 const leastCounted, maxBlindAdd, maxBlindSum = 1 << 24, 1 << 50, 1 << 60
 
+// BlindAmount returns what an action counts for, if it is blind. One above the bound was prepared while its client could still read.
+func (a *Action) BlindAmount() int64 {
+	if -leastCounted <= a.By && a.By <= leastCounted {
+		return 0
+	}
+	return min(max(a.By, -maxBlindAdd), maxBlindAdd)
+}
+
 // blindSum returns the key of a firm's sum, and what an action would make that, if the action counts.
 func (m *Machine) blindSum(t *turn, k *stake, a *Action) (key wire.Hash, sum int64, counts bool) {
-	isSmall := -leastCounted <= a.By && a.By <= leastCounted
-	if isSmall || m.terms.Rules() < charter.FourthRules || m.terms.May(t.Txn.Client, charter.Read, a.Key) {
+	if a.BlindAmount() == 0 || m.terms.Rules() < charter.FourthRules || m.terms.May(t.Txn.Client, charter.Read, a.Key) {
 		return key, 0, false
 	}
 	key = kindBlindSum.mark(wire.Sum(wire.AppendCount(k.item[:], int(m.terms.Member(t.Txn.Client).Firm))))
-	by := min(max(a.By, -maxBlindAdd), maxBlindAdd) // a larger one was prepared while its client could still read
-	return key, wire.NewReader(m.state.get(key)).Int() + by, true
+	return key, wire.NewReader(m.state.get(key)).Int() + a.BlindAmount(), true
 }
 
 func (m *Machine) exceedsBlindSum(t *turn, k *stake, a *Action) bool {

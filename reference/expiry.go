@@ -36,25 +36,30 @@ type Expiry struct {
 	turned        Time
 	// The clock has leapt by so much since the oldest unexpired version was replaced, and last landed then.
 	leapt, landed uint64
+	mayBeLate     bool // the state is of earlier rules, and has had transactions
 }
 
 var expiryKey = kindHeader.mark(wire.Hash{1})
 
 // Lateness returns the most by which the shard's clock had passed the revision of an unexpired version, when that was left.
-func (x *Expiry) Lateness() uint64 { return max(x.late, x.earlier) }
+func (x *Expiry) Lateness(l charter.Limits) uint64 {
+	if x.mayBeLate {
+		return uint64(AssumedLateness(l))
+	}
+	return max(x.late, x.earlier)
+}
 
-// parseExpiry takes the item, if there is one, of a state with that header and clock. Earlier rules do not record lateness, so an hour is assumed.
+// AssumedLateness is what is allowed for under earlier rules, which record none: a day, with the usual terms.
+func AssumedLateness(l charter.Limits) time.Duration { return max(time.Hour, l.History/30) }
+
+// parseExpiry takes the item, if there is one, of a state with that header and clock.
 func parseExpiry(item []byte, h *header, clock Time) Expiry {
 	if len(item) == 0 {
-		x := Expiry{Since: clock, turned: clock}
-		if clock != 0 && h.kept.next != 0 {
-			x.earlier = uint64(time.Hour)
-		}
-		return x
+		return Expiry{Since: clock, turned: clock, mayBeLate: clock != 0 && h.kept.next != 0}
 	}
 	r := wire.NewReader(item)
 	next := func() uint64 { return r.UintBelow(EndOfTime) } // an invented root could have any numbers, so none is malformed
-	x := Expiry{Horizon{next(), next()}, true, Time(next()), next(), next(), Time(next()), 0, 0}
+	x := Expiry{Horizon{next(), next()}, true, Time(next()), next(), next(), Time(next()), 0, 0, false}
 	if len(r.Rest()) > 0 {
 		x.leapt, x.landed = next(), next()
 	}
@@ -77,13 +82,16 @@ func (m *Machine) moveHorizon() {
 		return
 	}
 	x, limits, now := parseExpiry(m.state.get(expiryKey), &m.header, m.began), m.terms.Limits(), m.header.clock
+	if x.mayBeLate {
+		x.earlier, x.mayBeLate = x.Lateness(limits), false
+	}
 	if x.late = max(x.late, m.late); uint64(x.turned) < HorizonBy(limits, now, 0).Versions {
 		x.late, x.earlier, x.turned = 0, x.late, now
 	}
 	if now.Sub(m.began) > longestStep && m.began != 0 && m.header.newest.Revision != 0 {
 		x.leapt, x.landed = min(x.leapt+uint64(now-m.began), uint64(now)), uint64(now)
 	}
-	due := HorizonBy(limits, now, x.Lateness())
+	due := HorizonBy(limits, now, x.Lateness(limits))
 	due = Horizon{x.lessLeaps(due.Values), x.lessLeaps(due.Versions)}
 	due.Versions = min(due.Versions, uint64(m.Settled())) // what is unfinished may be later still
 	due = due.Max(x.Horizon)

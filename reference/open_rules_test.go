@@ -62,28 +62,3 @@ func TestARefusedBlankPutLeavesItsKeyUnusedUnderEarlierRules(t *testing.T) {
 }
 
 // W2209. These are a client's tries (client/memos.go) at "if the bill is due, pay it". A repeat finds the outcome only through the first one's memo.
-func TestAChainsOutcomeIsFoundForADayUnderEarlierRules(t *testing.T) {
-	knownbug.Open(t, "W2209", `the repeat compares afresh, with "paid"`)
-	b, bill := earlierBank(t), on(0, "bill")
-	due := b.Prepare(b.txn(b.Put(bill, "due")), 0).Vote.Revision
-	try := func(name string, compare reference.Comparison, actions ...reference.Action) (isRepeat bool) {
-		txn := b.Sign("c1", reference.Txn{If: []reference.Comparison{compare}, Actions: actions, Idempotency: reference.NewIdempotency(name)})
-		return b.Prepare(txn, 0).Vote.Cause == reference.CauseRepeated
-	}
-	read := func() bool {
-		return try("first", reference.Comparison{Key: []byte(bill), Relation: reference.Greater}, get(bill))
-	}
-	pay := func() bool {
-		return try("second", reference.Comparison{Key: []byte(bill), Field: reference.FieldRevision, Number: due}, b.Put(bill, "paid"))
-	}
-	read()
-	b.Wait(50 * time.Minute)
-	pay()
-	b.Wait(23*time.Hour + 30*time.Minute)
-	if !pay() {
-		t.Fatal("the payment's own memo has lapsed")
-	}
-	if !read() {
-		t.Errorf("within a day of the payment, the repeat compares afresh, with %q", b.Data(bill))
-	}
-}

@@ -28,7 +28,9 @@ type Client struct {
 
 // Start carries out any transaction that has passed its Check.
 func (c Client) Start(txn session.Txn, deadline time.Time, done func(*session.TxnResult, error)) {
-	if slices.ContainsFunc(txn.If, func(c session.Compare) bool { return c.Target == session.FieldValue }) {
+	if err := checkVersions(c.Charter(), txn.If); err != nil {
+		done(nil, err)
+	} else if slices.ContainsFunc(txn.If, func(c session.Compare) bool { return c.Target == session.FieldValue }) {
 		newJudge(c, txn, deadline, done).begin()
 	} else {
 		c.Transact(txn, deadline, done)
@@ -53,6 +55,7 @@ type judge struct {
 	tries      int
 	triedAt    time.Time
 	hasOneMemo bool
+	readAt     uint64 // the revision of the chain's last read
 	lateAfter  uint64 // the last revision at which a chain may end, or 0
 }
 
@@ -156,6 +159,8 @@ func (j *judge) orReadAgain(ended func(*session.TxnResult, error)) func(*session
 // take goes on from the outcome of a try at a branch.
 func (j *judge) take(branch session.Branch, r *session.TxnResult, err error) {
 	switch unread, isUnread := errors.AsType[*session.UnreadError](err); {
+	case j.hasOutlastedRead(r, err):
+		j.done(nil, errLapsed)
 	case isUnread && unread.Result.Branch == session.Then:
 		j.restate(unread.Result, branch)
 		j.done(nil, unread)
@@ -188,9 +193,17 @@ func (j *judge) choose(r *session.TxnResult) {
 			unchanged = append(unchanged, session.Compare{Key: compare.Key, Target: reference.FieldRevision, Number: int64(found.Revision)})
 		}
 	}
-	if j.txn.IdempotencyKey != "" && !j.hasOneMemo && j.lateAfter == 0 {
-		j.lateAfter = r.Revision + uint64(j.ChainLife)
+	if j.txn.IdempotencyKey == "" || j.hasOneMemo {
+		j.follow(branch, r, unchanged)
+		return
 	}
+	j.noteRead(r.Revision)
+	j.ruleOutOther(branch, func() { j.follow(branch, r, unchanged) })
+}
+
+// follow takes the branch that a try's reads have decided.
+func (j *judge) follow(branch session.Branch, r *session.TxnResult, unchanged []session.Compare) {
+	read := r.Effects
 	if j.isLate(r.AnsweredAt()) { // so the next try only looks for its memo
 		unchanged[0] = never(unchanged[0].Key)
 	}

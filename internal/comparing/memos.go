@@ -161,6 +161,48 @@ func (j *judge) beginChain() {
 	}
 }
 
-var errLateInChain = fmt.Errorf("%w (a copy with this idempotency key was begun over an hour ago and left unfinished, which before rules 4 blocks the key for a day)", session.ErrRefused)
+var errLateInChain = fmt.Errorf("%w (a copy with this idempotency key was begun long ago and left unfinished, which before rules 4 blocks the key for a day)", session.ErrRefused)
 
 func (j *judge) isLate(revision uint64) bool { return j.lateAfter != 0 && revision > j.lateAfter }
+
+// noteRead bounds the rest of a chain. Only the memo after the first is looked for once that has lapsed, so the others must follow it closely.
+func (j *judge) noteRead(revision uint64) {
+	if j.readAt = revision; j.lateAfter == 0 {
+		j.lateAfter = revision + uint64(j.ChainLife)
+	} else {
+		j.lateAfter = min(j.lateAfter, revision+uint64(j.ChainLife/60))
+	}
+}
+
+// hasOutlastedRead reports whether a try has met the memo of an earlier chain, whose read has lapsed and has just been made afresh.
+func (j *judge) hasOutlastedRead(r *session.TxnResult, err error) bool {
+	if unread, is := errors.AsType[*session.UnreadError](err); is {
+		r = unread.Result
+	}
+	return r != nil && r.Repeated && r.Revision != 0 && r.Revision+uint64(reference.MaxLife) < j.readAt // one shard may be a little behind another
+}
+
+// ruleOutOther looks for the memo that the next try would have left in the other branch, unless this branch's try will meet that anyway.
+func (j *judge) ruleOutOther(branch session.Branch, then func()) {
+	own, other := j.txn.Then, j.txn.Else
+	if branch == session.Else {
+		own, other = other, own
+	}
+	filedAt := func(actions []session.Action) []byte {
+		return slices.MinFunc(slices.Concat(actions, j.reads), func(a, b session.Action) int { return bytes.Compare(a.Key, b.Key) }).Key
+	}
+	if !session.Writes(other) || session.Writes(own) && bytes.Equal(filedAt(own), filedAt(other)) {
+		then()
+		return
+	}
+	j.Transact(j.withMemo(session.Txn{If: []session.Compare{never(filedAt(other))}}, branch), j.deadline, func(r *session.TxnResult, err error) {
+		switch {
+		case j.hasOutlastedRead(r, err):
+			j.done(nil, errLapsed)
+		case err == nil || isTurnedDown(err):
+			then()
+		default:
+			j.done(nil, err)
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -16,6 +17,7 @@ import (
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
 )
 
 var (
@@ -135,20 +137,47 @@ func (r *rpc) transactFor(whole, part *pb.TxnRequest, reply func(*pb.TxnResponse
 	if r.idempotencyKey == "" {
 		return r.transact(part, reply)
 	}
-	second, err := proto.MarshalOptions{Deterministic: true}.Marshal(whole)
+	body, err := proto.MarshalOptions{Deterministic: true}.Marshal(whole)
 	if err != nil {
 		return err
 	}
+	forWhole := func() error {
+		r.idempotencyBody = body
+		return r.transact(part, reply)
+	}
+	first, second := func() error { return r.transactForPart(body, part, reply) }, forWhole
 	if r.charter().Rules() >= charter.FourthRules {
-		r.idempotencyBody, second = second, nil
+		first, second = second, first
 	}
 	r.ifReused = func() {
-		r.idempotencyBody, r.ifReused = second, nil
-		if err := r.transact(part, reply); err != nil {
+		r.ifReused = nil
+		if err := second(); err != nil {
 			r.End(nil, err)
 		}
 	}
-	return r.transact(part, reply)
+	return first()
+}
+
+// transactForPart first files a memo for the whole under a name of its own, by a transaction that does nothing else.
+func (r *rpc) transactForPart(whole []byte, part *pb.TxnRequest, reply func(*pb.TxnResponse) proto.Message) error {
+	r.idempotencyBody = nil
+	txn, err := parseTxn(part)
+	if err != nil || !txn.Writes() || txn.Check() != nil {
+		return r.transact(part, reply)
+	}
+	write := slices.DeleteFunc(slices.Concat(txn.Then, txn.Else), func(a client.Action) bool { return a.Kind == client.Get })[0]
+	never := client.Txn{
+		If: []client.Compare{{Key: write.Key, Relation: client.Less}}, Then: []client.Action{{Kind: write.Kind, Key: write.Key}},
+		IdempotencyKey: fmt.Sprint(wire.Sum([]byte(r.idempotencyKey)), "\npast"), IdempotencyBody: whole,
+	}
+	r.startTxn(never, func(_ *client.TxnResult, problem *Problem) {
+		if problem != nil && problem.Outcome != Denied {
+			r.fail(problem)
+		} else if err := r.transact(part, reply); err != nil {
+			r.End(nil, err)
+		}
+	})
+	return nil
 }
 
 func branchOf(q *pb.TxnRequest, succeeded bool) []*pb.RequestOp {

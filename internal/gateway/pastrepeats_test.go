@@ -11,7 +11,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
 
@@ -31,8 +30,9 @@ func TestATxnWithOtherReadsOfThePastIsNoRepeat(t *testing.T) {
 	bookAtTwoRates(t, charter.FourthRules)
 }
 
+// W2704.
 func TestOtherReadsOfThePastAreNoRepeatUnderEarlierRules(t *testing.T) {
-	knownbug.Open(t, "W2704", "another Txn ends with")
+	t.Parallel()
 	bookAtTwoRates(t, charter.FourthRules-1)
 }
 

@@ -144,7 +144,7 @@ func clockWarnings(servers []client.ServerStatus) []string {
 	if apart == nil {
 		return nil
 	}
-	return []string{"Some clocks differ from this gateway's, and shards go by the middle one: " + strings.Join(apart, ", ") + ". Set whichever are wrong."}
+	return []string{"Some clocks differ from this gateway's: " + strings.Join(apart, ", ") + ". Set whichever are wrong."}
 }
 
 func handoverWarnings(c *charter.Charter, polled client.Status) []string {

@@ -47,17 +47,12 @@ func (m *Member) mayLeapBy() time.Duration {
 	return union.Doubt + union.Announced.Sub(m.shardTime())
 }
 
-// wouldBackdate reports whether a write must wait, since what it leaves would expire early if the shard's time leapt. From rules 4 on a leap ages nothing.
+// wouldBackdate reports whether a write must wait, since what it leaves would expire early if the shard's time leapt.
 // One that leaves a memo waits on any doubt, or if its client and a member say that it is later. Others wait only if all members share the doubt.
 func (m *Member) wouldBackdate(q *reference.Request) bool {
-	if m.srv.Checker.Charter().Rules() >= charter.FourthRules {
-		return false
-	}
 	clients, leavesMemo := q.Time, q.Idempotency.IsSet()
-	if q.Step != nil && q.Step.Prepare && q.Step.Txn != nil {
+	if q.Step != nil {
 		clients, leavesMemo = q.Step.Txn.Time, q.Step.Txn.Idempotency.IsSet()
-	} else if q.Step != nil || q.IsRead() {
-		return false
 	}
 	if leavesMemo {
 		_, fastest := m.seatClocks()

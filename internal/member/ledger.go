@@ -55,6 +55,9 @@ func (m *Member) runNext() *reference.Outcome {
 		return nil
 	}
 	o := m.copy.Run()
+	if o != nil {
+		m.noteEraTime(o)
+	}
 	if o != nil && m.state == Open {
 		m.clocks.ran(o, m.copy.Final().Index)
 		m.follower.ran(o)

@@ -170,8 +170,8 @@ func (r *readers) decline(a *claimsAsk, p *frame.Part, clock reference.Time) fra
 	}
 	c := r.n.store.Copy(p.Shard)
 	switch _, settled := m.Settled(a.Query.Spans); {
-	case q.Oldest() < max(c.Compacted(), m.Recovered()) || q.After != 0 && q.After < m.Recovered():
-		d.Why, d.Revision = frame.Compacted, max(c.Compacted(), m.Recovered())
+	case q.Oldest() < max(c.Compacted(), m.ReadableFrom()) || q.After != 0 && q.After < m.ReadableFrom():
+		d.Why, d.Revision = frame.Compacted, max(c.Compacted(), m.ReadableFrom())
 	case settled >= q.Through:
 	case reference.Time(q.Through).Sub(clock) > farthestAhead:
 		d.Why = frame.Future

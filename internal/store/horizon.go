@@ -16,7 +16,8 @@ func (c *Copy) expiry() *reference.Expiry {
 func (c *Copy) horizon() reference.Horizon {
 	x := c.expiry()
 	if !x.IsKept {
-		return reference.HorizonBy(c.store.checker.Charter().Limits(), c.stored.clock, x.Lateness())
+		limits := c.store.checker.Charter().Limits()
+		return reference.HorizonBy(limits, c.stored.clock, x.Lateness(limits))
 	}
 	values := min(x.Values, uint64(c.stored.clock)) // whatever a false state root says
 	return reference.Horizon{Values: values, Versions: min(x.Versions, values)}

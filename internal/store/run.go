@@ -110,6 +110,7 @@ type Records interface {
 	KeyState(key []byte) (reference.KeyState, error)
 
 	HasLocks() bool
+	Settled() reference.Time
 	MustGiveWay(*reference.Txn) bool
 	Unfinished() []reference.Unfinished
 	Unopened(*reference.Txn) []reference.Record

@@ -53,10 +53,10 @@ func TestTwoSlowClocksHideNoRecoveryFromReaders(t *testing.T) {
 }
 
 // backdateARestore loses a write by a `recover` that is dated before it. The clocks in some seats of the new era are as slow.
-func (s *scene) backdateARestore(slowSeats ...int) {
+func (s *scene) backdateARestore(slowSeats ...int) (cut uint64) {
 	const slow = -5 * time.Minute
 	old := s.backUp(b)
-	cut := s.put(alice, "k", "lost")
+	cut = s.put(alice, "k", "lost")
 	s.wipe(a, b, c)
 	s.StartOn(b, old)
 	change := s.datedBy(slow, s.advice()[0])
@@ -74,6 +74,7 @@ func (s *scene) backdateARestore(slowSeats ...int) {
 		s.Fatalf("a listing at the revision of the lost write gives %+v, %v", l, err)
 	}
 	s.expectListing(0, "k=old")
+	return cut
 }
 
 // W2026 and H2030: a fast clock would stop the shard's transactions, and under older rules a slow one would mislead its readers.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -230,6 +231,17 @@ func TestARefillKeepsTheWholeHistoryWindow(t *testing.T) {
 
 // commitLate has shard 0 hear of a payment's outcome only after an outage, at whose end it has put a key five times. It returns that key.
 func (s *scene) commitLate(outage func()) string {
+	s.holdCommitBack()
+	outage()
+	key := referencetest.Key(twoShards, 0, "cash")
+	if s.overwrite(key, 5); !s.HasLocks(0) {
+		s.Fatal("the payment has ended early")
+	}
+	s.letCommit()
+	return key
+}
+
+func (s *scene) holdCommitBack() {
 	s.abandon(0, 1)
 	s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
 		if requests, ok := f.(*frame.Requests); ok {
@@ -237,17 +249,14 @@ func (s *scene) commitLate(outage func()) string {
 		}
 		return f
 	})
-	outage()
-	key := referencetest.Key(twoShards, 0, "cash")
-	if s.overwrite(key, 5); !s.HasLocks(0) {
-		s.Fatal("the payment has ended early")
-	}
+}
+
+func (s *scene) letCommit() {
 	s.Tamper(nil)
 	if owes := s.onAccount(get(debtor), 15); owes != "9999" {
 		s.Fatalf("the debtor has %s", owes)
 	}
 	s.Wait(3 * second)
-	return key
 }
 
 // L2041
@@ -272,13 +281,13 @@ func TestALateCommitHidesNoVersionsFromAFill(t *testing.T) {
 
 // refillAfterHours refills a member after a commit that is three hours late. It returns the key that was put just before the commit, and the member.
 func (s *scene) refillAfterHours(rules string) (string, charter.ID) {
-	s.amend(setTerm("rules", rules), setTerm("history", "90m"))
-	key, member := s.commitLate(func() {
-		for _, id := range slices.Concat(union.Servers(), union.Clients()) {
-			s.SetClock(id, 3*time.Hour)
-		}
-		s.Wait(10 * second)
-	}), twoShards.Home(0)[2]
+	s.amend(setTerm("rules", rules))
+	shorten := sync.OnceFunc(func() { s.amend(setTerm("history", "90m")) })
+	if rules == "4" { // under earlier ones the puts would be refused
+		shorten()
+	}
+	key, member := s.commitLate(func() { s.leapTo(3 * time.Hour) }), twoShards.Home(0)[2]
+	shorten()
 	s.refill(member)
 	return key, member
 }

@@ -33,40 +33,58 @@ func TestARecoveryTearsNoPaymentBetweenOtherShards(t *testing.T) {
 	for paid := range 2 {
 		t.Run(fmt.Sprint("paid", paid), func(t *testing.T) {
 			playUnderRules(t, 16, func(s *wideScene) {
-				s.isBeyondPromise = true
-				lost := s.Charter().Home(0)
-				var spared []charter.Shard
-				for shard := range s.shards {
-					if !slices.ContainsFunc(new(s.Charter().Home(shard))[:], func(id charter.ID) bool { return slices.Contains(lost[:], id) }) {
-						spared = append(spared, shard)
-					}
-				}
-				payer, payee := s.key(spared[0], 0), s.key(spared[1], 0)
-				s.openAccounts("0", payer, payee)
-				payment := []*reference.Txn{s.signed(reference.Txn{
-					If: []reference.Comparison{{Key: []byte(s.key(0, 0))}}, Actions: []reference.Action{credit(payer, -1), credit(payee, 1)},
-				})}
-				s.passes = func(from charter.ID, _ *reference.Step) bool { return from == alice }
-				guard, debit := s.carry(0, payment, nil), s.carry(spared[0], payment, nil)
-				s.carry(spared[1], payment, debit)
-				s.carry(spared[1], payment, guard[:paid])
-
-				s.wipe(lost[:]...)
-				s.Wait(3 * second)
-				change := s.recovery("")
-				change.Base = charter.FormatBase(0, [32]byte{})
-				for _, id := range lost {
-					change.Seats = append(change.Seats, s.Charter().Called(id))
-				}
-				s.amend(change)
-				s.passes = func(_ charter.ID, step *reference.Step) bool { return step.Shard != spared[1] }
+				p := s.loseAGuard(paid)
+				s.passes = func(_ charter.ID, step *reference.Step) bool { return step.Shard != p.spared[1] }
 				s.Wait(6 * second)
-				s.passes = func(charter.ID, *reference.Step) bool { return true }
-				if owes, has := s.onAccount(get(payer), 10), s.onAccount(get(payee), 10); owes != fmt.Sprint(-paid) || has != fmt.Sprint(paid) {
-					s.Errorf("the payer has %s, and the payee %s", owes, has)
-				}
+				s.expectPaid(p, paid)
 			})
 		})
+	}
+}
+
+// A guardedPayment is between two spared shards, and compares a key of a third.
+type guardedPayment struct {
+	txn          *reference.Txn
+	guard        []reference.Receipt
+	spared       []charter.Shard
+	payer, payee string
+}
+
+// loseAGuard prepares one everywhere, and empties that third shard. If paid is 1, the payee's has committed first.
+func (s *wideScene) loseAGuard(paid int) guardedPayment {
+	s.isBeyondPromise = true
+	lost := s.Charter().Home(0)
+	var spared []charter.Shard
+	for shard := range s.shards {
+		if !slices.ContainsFunc(new(s.Charter().Home(shard))[:], func(id charter.ID) bool { return slices.Contains(lost[:], id) }) {
+			spared = append(spared, shard)
+		}
+	}
+	payer, payee := s.key(spared[0], 0), s.key(spared[1], 0)
+	s.openAccounts("0", payer, payee)
+	payment := []*reference.Txn{s.signed(reference.Txn{
+		If: []reference.Comparison{{Key: []byte(s.key(0, 0))}}, Actions: []reference.Action{credit(payer, -1), credit(payee, 1)},
+	})}
+	s.passes = func(from charter.ID, _ *reference.Step) bool { return from == alice }
+	guard, debit := s.carry(0, payment, nil), s.carry(spared[0], payment, nil)
+	s.carry(spared[1], payment, debit)
+	s.carry(spared[1], payment, guard[:paid])
+
+	s.wipe(lost[:]...)
+	s.Wait(3 * second)
+	change := s.recovery("")
+	change.Base = charter.FormatBase(0, [32]byte{})
+	for _, id := range lost {
+		change.Seats = append(change.Seats, s.Charter().Called(id))
+	}
+	s.amend(change)
+	return guardedPayment{payment[0], guard, spared, payer, payee}
+}
+
+func (s *wideScene) expectPaid(p guardedPayment, paid int) {
+	s.passes = func(charter.ID, *reference.Step) bool { return true }
+	if owes, has := s.onAccount(get(p.payer), 10), s.onAccount(get(p.payee), 10); owes != fmt.Sprint(-paid) || has != fmt.Sprint(paid) {
+		s.Errorf("the payer has %s, and the payee %s", owes, has)
 	}
 }
 

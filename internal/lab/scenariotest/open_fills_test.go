@@ -9,14 +9,6 @@ import (
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
-func TestACommitThatIsHoursLateCostsNoVersionsUnderEarlierRules(t *testing.T) {
-	knownbug.Open(t, "L2320", "and should have 5")
-	playPaymentsFromTheFirstRules(t, func(s *scene) {
-		key, member := s.refillAfterHours("3")
-		s.expectVersions(key, 5, member)
-	})
-}
-
 // The members have signed a successor that seats x. Before the council has it, x restarts with no room.
 func TestASuccessorThatWasSignedSeatsNoServerWithoutRoom(t *testing.T) {
 	knownbug.Open(t, "C1061", "x has a seat for which it has no room")

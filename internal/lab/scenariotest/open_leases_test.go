@@ -3,16 +3,10 @@ package scenariotest
 import (
 	"testing"
 
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
-
-func TestABackdatedRecoverHidesNothingUnderEarlierRules(t *testing.T) {
-	knownbug.Open(t, "W2026", "a listing at the revision of the lost write gives")
-	play(t, sim.Setting{Rules: charter.FourthRules - 1}, func(s *scene) { s.backdateARestore() })
-}
 
 func TestAFalseAccountOfADiskStallsNoRestore(t *testing.T) {
 	knownbug.Open(t, "L61", "the restore stalls")

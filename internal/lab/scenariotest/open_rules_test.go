@@ -104,12 +104,3 @@ func TestNoVersionRepeatsOfAKeyThatARestoreHasLostWhole(t *testing.T) {
 		}
 	})
 }
-
-func TestNoVersionRepeatsAfterARestoreUnderEarlierRules(t *testing.T) {
-	knownbug.Open(t, "W185", "has come again")
-	play(t, sim.Setting{Rogue: a, Rules: charter.FirstRules}, func(s *scene) {
-		if s.isBeyondPromise = true; repeatAVersion().script(s, func(string) bool { return true }) {
-			s.Error("a version has come again for another value")
-		}
-	})
-}

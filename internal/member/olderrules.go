@@ -1,0 +1,99 @@
+package member
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// The results of rules 1 to 3 never change. This file keeps from the ledger, and from readers, what those would get wrong.
+
+func (m *Member) hasOlderRules() bool { return m.srv.Checker.Charter().Rules() < charter.FourthRules }
+
+// wouldExpireEarly reports whether a client's write must wait, since its memo, or the version that it replaces, might not last its term.
+func (m *Member) wouldExpireEarly(q *reference.Request) bool {
+	isWrite := !q.IsRead() && (q.Step == nil || q.Step.Prepare && q.Step.Txn != nil)
+	return m.hasOlderRules() && isWrite && (m.wouldBackdate(q) || m.hasOverdueTxn())
+}
+
+// hasOverdueTxn reports whether a transaction could commit later than fills allow for. They would stop at its version, and miss those that are written now.
+func (m *Member) hasOverdueTxn() bool {
+	if m.leader == nil {
+		return false
+	}
+	records, allowed := m.copy.Records(), reference.AssumedLateness(m.srv.Checker.Charter().Limits())
+	return records != nil && records.HasLocks() && m.shardTime().Sub(records.Settled()) > allowed-reference.MaxLife
+}
+
+// mayTear reports whether a client's step must be left to the servers' inquest: it brings a vote that a restore may have lost, or the word that one is.
+// One shard would commit by the first, and another abort by the second.
+func (m *Member) mayTear(q *reference.Request) bool {
+	union := m.srv.Checker.Charter()
+	if !m.hasOlderRules() || q.Step == nil || q.Step.Txn == nil || len(q.Step.Receipts) == 0 || union.Is(q.Client, charter.Server) {
+		return false
+	}
+	if !slices.ContainsFunc(q.Step.Txn.Shards(union), func(s charter.Shard) bool { return union.NewestRecovery(s) != nil }) {
+		return false
+	}
+	return slices.ContainsFunc(q.Step.Receipts, func(r reference.Receipt) bool {
+		from, said, err := r.Open(m.srv.Checker, epoch.Notarize)
+		if err != nil || said.Vote == nil {
+			return false
+		}
+		recovery := union.NewestRecovery(from)
+		isLost := recovery != nil && recovery.Era > said.Era && q.Step.Txn.Deadline <= reference.TimeOf(recovery.Time)
+		return isLost || said.Vote.MayBeLost(said.Era)
+	})
+}
+
+// mostBlindSum is what one server lets a firm add to the keys of one shard that it may not read, until that server restarts.
+const mostBlindSum = 1 << 57
+
+// chargeBlindAdds counts a step's adds to such keys, unless they are too much.
+//
+// Attack: a client adds until the sum would overflow, and so finds out the amount. Defence: it takes 64 leaders or restarts to get there.
+func (m *Member) chargeBlindAdds(s *reference.Step) (fits bool) {
+	union := m.srv.Checker.Charter()
+	if !m.hasOlderRules() || s == nil || s.Txn == nil || !s.Prepare || union.Member(s.Txn.Client) == nil {
+		return true
+	}
+	firm := union.Member(s.Txn.Client).Firm
+	sum := m.blindSums[firm]
+	for i := range s.Txn.Actions {
+		if a := &s.Txn.Actions[i]; a.BlindAmount() != 0 && union.ShardOf(a.Key) == m.shard && !union.May(s.Txn.Client, charter.Read, a.Key) {
+			sum += max(a.BlindAmount(), -a.BlindAmount())
+		}
+	}
+	if fits = sum <= mostBlindSum; fits && sum > 0 {
+		m.blindSums[firm] = sum
+	}
+	return fits
+}
+
+// noteEraTime keeps the first time that it sees the members of its era give an entry.
+func (m *Member) noteEraTime(o *reference.Outcome) {
+	if m.epoch.Era == 0 || m.eraSeenAt != 0 {
+		return
+	}
+	if e := m.copy.Entry(o.Point.Index); e != nil && e.Time > 1 && e.Era == m.epoch.Era {
+		m.eraSeenAt = e.Time
+	}
+}
+
+// ReadableFrom is [Member.Recovered] for readers. If the state does not say when a restore took effect, and its own time may be backdated,
+// it is the earliest at which this server knows that it had: by an entry, or because it would have lapsed.
+func (m *Member) ReadableFrom() uint64 {
+	union := m.srv.Checker.Charter()
+	r := union.Recovery(m.shard, m.epoch.Era)
+	if r == nil || r.Survivor != 0 || union.At(r.Era).Rules() >= charter.FourthRules {
+		return m.Recovered()
+	}
+	latest := min(m.copy.Clock(), reference.TimeOf(r.Time.Add(closing.RecoveryLapse)))
+	if m.eraSeenAt != 0 {
+		latest = min(latest, m.eraSeenAt)
+	}
+	return max(m.Recovered(), uint64(latest))
+}
