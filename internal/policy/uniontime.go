@@ -63,6 +63,9 @@ func (u *UnionClock) Resume(kept reference.Time, now time.Duration) {
 	u.announced, u.agreed = o, o
 	u.takeAsSpread()
 	u.highest, u.reviewedAt, u.isNew, u.listensUntil = o, now, kept == 0, now+SpreadsWithin
+	if u.isNew {
+		u.listensUntil = now + firstTimeWithin
+	}
 }
 
 // Follow has a server watch the timekeepers of a charter.
@@ -128,10 +131,10 @@ func (u *UnionClock) reckon(wall offset, now time.Duration) {
 	if u.isBorneOut = agreed != unheard; u.isBorneOut {
 		u.agreed = min(u.announced, agreed)
 	}
-	if !slices.ContainsFunc(u.keepers, func(k timekeeper) bool { return k.shows == unheard }) {
+	u.confirm(byClocks != unheard && mostAreAt <= u.agreed+offset(ConfirmedWithin), byTwoFirms)
+	if u.isConfirmed && !slices.ContainsFunc(u.keepers, func(k timekeeper) bool { return k.shows == unheard }) {
 		u.listensUntil = 0
 	}
-	u.confirm(byClocks != unheard && mostAreAt <= u.agreed+offset(ConfirmedWithin), byTwoFirms)
 
 	if now/PingEvery != u.at/PingEvery {
 		copy(u.recent[1:], u.recent[:])
@@ -156,6 +159,7 @@ func (u *UnionClock) confirm(isConfirmed bool, byTwoFirms offset) {
 		u.isConfirmed, u.doubt = true, 0
 		if u.isNew { // its first time is no leap
 			u.takeAsSpread()
+			u.listensUntil -= firstTimeWithin - SpreadsWithin
 		}
 	}
 }

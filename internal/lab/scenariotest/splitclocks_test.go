@@ -109,3 +109,22 @@ func TestEpochsStayOnceAShardsSlowClocksAreSetRight(t *testing.T) {
 		}
 	})
 }
+
+// H3180. A shard can open before its leader has heard most clocks. No deadline may be taken from the time that it has until then.
+func TestAUnionsFirstTransactionIsNotDatedBeforeItsTimeIsKnown(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		s := &scene{T: t, Stage: sim.NewStage(seed, sim.Setting{}, sim.Options{})}
+		s.Isolate(servers[3:]...)
+		s.Wait(2*second + time.Duration(seed)*8*moment)
+		s.Heal()
+		if _, err := s.beginTxn(session.Txn{Then: []session.Action{{Kind: reference.Put, Key: []byte("first")}}})(); err != nil {
+			t.Error("seed", seed, err)
+		}
+		s.Wait(second)
+		if _, err := s.beginTxn(session.Txn{Then: []session.Action{{Kind: reference.Put, Key: []byte("second")}}})(); err != nil {
+			t.Error("seed", seed, err)
+		}
+		s.End()
+	}
+}
