@@ -429,6 +429,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2831-a-stand-in-fills-over-lost-writes.md](bug-l2831-a-stand-in-fills-over-lost-writes.md): a late stand-in filled over the last ledger of lost writes.
 - [bug-l2960-a-stand-in-overrun.md](bug-l2960-a-stand-in-overrun.md): a `recover` emptied shards beside a surviving stand-in.
 - [bug-l3020-a-shorter-branch-overrun.md](bug-l3020-a-shorter-branch-overrun.md): a restore from a longer, older branch overran a surviving member, whose copy was then replaced.
+- [bug-l3140-a-predecessors-backups-left-out.md](bug-l3140-a-predecessors-backups-left-out.md): a second succession refused the backups from before the first.
 - [bug-l3021-an-earlier-eras-backup-overrun.md](bug-l3021-an-earlier-eras-backup-overrun.md): a backup from before another `recover` held no restore up.
 - [bug-l3022-a-drained-servers-disk-overrun.md](bug-l3022-a-drained-servers-disk-overrun.md): a drained server's disk held no restore up.
 - [bug-l2961-a-restart-forgets-a-survivor.md](bug-l2961-a-restart-forgets-a-survivor.md): after a restart, a `recover` no longer waited for its survivor.

@@ -26,13 +26,8 @@ type Base struct {
 // Bases returns the charter with the amendments in some manifests, and where each of its shards can begin again.
 func Bases(c *charter.Charter, manifests []*Manifest) (_ *charter.Charter, bases []Base, err error) {
 	for _, m := range manifests {
-		if m.Union != c.Union().String() {
-			return nil, nil, fmt.Errorf("the copy of %q is of another union than the charter: if that disk has been adopted, give the manifest from before; otherwise leave it out", m.Server)
-		}
-		for _, a := range m.Amendments {
-			if c, err = c.Amend(a); err != nil {
-				return nil, nil, fmt.Errorf("the copy of %q does not fit the charter: %w", m.Server, err)
-			}
+		if c, err = m.amend(c); err != nil {
+			return nil, nil, err
 		}
 	}
 	checker := charter.NewChecker(c)
@@ -50,6 +45,28 @@ func Bases(c *charter.Charter, manifests []*Manifest) (_ *charter.Charter, bases
 		bases = append(bases, chooseBase(c, s, copies))
 	}
 	return c, bases, nil
+}
+
+// amend returns a charter with the manifest's amendments. The copy may be of that union or of any that it succeeds, since all those can be adopted.
+func (m *Manifest) amend(c *charter.Charter) (*charter.Charter, error) {
+	own := c
+	for own != nil && own.Union().String() != m.Union {
+		own = own.Predecessor()
+	}
+	if own == nil {
+		return nil, fmt.Errorf("the copy of %q is of neither the charter's union nor one that it succeeds: if that disk has been adopted, give the manifest from before; otherwise check the charter", m.Server)
+	}
+	for _, a := range m.Amendments {
+		switch next, err := own.Amend(a); {
+		case err != nil:
+			return nil, fmt.Errorf("the copy of %q does not fit the charter: %w", m.Server, err)
+		case own == c:
+			own, c = next, next
+		case next != own:
+			return nil, fmt.Errorf("the copy of %q has an amendment that an earlier succession has dropped, and so cannot be adopted: keep it, and leave it out", m.Server)
+		}
+	}
+	return c, nil
 }
 
 // A shardCopy is a [member.Remains] whose signatures are checked.
@@ -226,7 +243,8 @@ func isLast(union *charter.Charter, e *epoch.Epoch, copies []*shardCopy) bool {
 	}
 	members := map[charter.ID]bool{}
 	for _, c := range copies {
-		if c.in.Kept && c.tail != nil && c.epoch.Epoch == *e && present.Seats.Has(c.tail.Holder()) {
+		isOwnDisk := c.in.Kept && c.in.Union == union.Union().String() // one that was never adopted knows of none of this union's epochs
+		if isOwnDisk && c.tail != nil && c.epoch.Epoch == *e && present.Seats.Has(c.tail.Holder()) {
 			members[c.tail.Holder()] = true
 		}
 	}

@@ -166,6 +166,18 @@ func (v *survey) diagnose(h *ShardStatus) (Cause, string) {
 	return Changing, fmt.Sprintf("it is between epochs: if that lasts, see the logs of %s, and whether its candidates have room", v.names(closers))
 }
 
+// spareLastRecords rewords the remedy if the best disk is a frozen one.
+func (v *survey) spareLastRecords(h *ShardStatus) {
+	best := h.left().Best()
+	if h.Cause != Frozen || best.State != seatFrozen || h.hasFullSurvivor() {
+		return
+	}
+	h.Reason = fmt.Sprintf("the frozen copy at %s has its last records, so keep that: have the firms sign the `recover` that `ledgerwatch charter disks` prints", v.charter.Called(best.Server))
+	if others := without(h.Frozen, []charter.ID{best.Server}); len(others) > 0 {
+		h.Reason += fmt.Sprintf("; only while that neither prints one nor waits for a server, take a backup and run `ledgerwatch discard` at one of %s", v.names(others))
+	}
+}
+
 // absentCouncillors names those that keep the council from deciding. Without a quorum nobody votes, so the silent ones come first.
 func (v *survey) absentCouncillors() []charter.ID {
 	if len(v.silentCouncillors) > 0 {

@@ -128,6 +128,7 @@ func (s *Session) Status(since time.Duration) Status {
 		status.Shards[i] = view.describe(&s.shards[i], s.membersOf(&s.shards[i]))
 		if h := &status.Shards[i]; view.mayNeedRescue(h) {
 			view.rankDisks(s.checker, h)
+			view.spareLastRecords(h)
 		}
 	}
 	for _, id := range c.Servers() {

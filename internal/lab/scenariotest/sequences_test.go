@@ -245,7 +245,7 @@ func (q *sequence) loseCouncil() {
 		r := disks[id]
 		if r != nil && q.oneIn(2) {
 			q.late = append(q.late, r)
-			if r = q.someBackup(id); r == nil || r.union.Union() != old.Union() {
+			if r = q.someBackup(id); r == nil || r.union.Union() != old.Union() && !q.findsDisks {
 				continue
 			}
 		}
