@@ -1,6 +1,6 @@
 # L641: a base dropped acknowledged writes that surviving disks held
 
-> **Current.** Fixed, but for a rogue follower beside a lost disk, and a backup of a shard that has stopped and then gone on.
+> **Current.** Fixed, wherever any surviving server can show that a write was kept.
 
 **How it showed.** The power fails, and the council is lost. Each shard of the successor began at a stored receipt, which members store only every 400 ms to a second.
 
@@ -26,16 +26,28 @@ After five it gives up, and the command and the manifest name those shards. For 
 
 A `recover` takes the tail of the present epoch's leader too, from a backup or under a new key, if no member has its own disk. That is the trust that it would get as a survivor (`TestALeadersDiskUnderANewKeyKeepsItsLastWrites`).
 
-**What remains.** If later epochs have served, a `recover` still lacks the last writes of a shard that was so named. Their bases are gone, and the backup is the same whether they kept its tail or not: see `tail-of-last` above. The same holds for the disk of a member that crashed and was replaced, if all three later disks are lost (`TestARestoreKeepsTheTailOfAMemberThatWasReplaced`, which is marked).
+**A member that was replaced.** If later epochs have served and all their disks are lost, its disk is the same whether they kept its tail or not: see `tail-of-last` above. So is a backup of a shard that had stopped.
 
-**The attempt.** The advice was changed to take a seconded tail of the epoch just before, if no member has survived. The marked test then passed, and among honest servers that is always right.
+**A first attempt.** The advice was changed to take a seconded tail of the epoch just before, if no member has survived. Its test then passed, and among honest servers that is always right.
 But the model has an attack in 17 steps, even if the present base must be no shorter than the tail (`tail-not-by-length`). A rogue leader gives one follower a write, and closes the epoch with the other on a rival.
 After the restore one revision names two accepted writes. So it was undone: a loss that the firms sign for is better than a wrong answer that nobody sees.
 
-No rule can tell the two runs apart. The follower's disk is the same in both, and the council has only the hash of a base whose entries are lost.
-It would take more stored evidence, such as the digests of each epoch's last entries in the council's decision. That changes the closing of epochs, and was not built.
+**Trails.** The base of the next epoch is certified, and is a hash over its entries' digests. So those digests prove any point before it final, whoever has kept them, and the model has always allowed such a base (`recover-final`).
+Half a second after closing an epoch, each closer sends the shard's candidates the digests from its own last receipt to the base. Each keeps those of 64 epochs, and prefers the longer of two.
+After a disaster a disk asks for the trail out of its last epoch, and shows the part from its own end. A manifest has a server's last four, if it has had a part in the shard and lacks the records.
+
+| Where to keep the digests | Verdict |
+|---|---|
+| In the council's decision | It changes every receipt, needs rules 4, and the council keeps only the newest epoch. Not built |
+| With councillors, beside the decisions | Each would store every shard's, and a successor has lost them. Not built |
+| With the candidates | Taken. Closing an epoch is unchanged, and it works under any rules |
+
+**Cost.** Two frames to each candidate for each epoch, of a certified epoch and 32 bytes an entry, up to 16 KiB. After a disaster such a disk shows its base a second later.
+
+**Limit.** No trail is left if every candidate's disk is lost too, if both closers are lost within a second or two or run 13fd760d, or after 64 more epochs. The two runs of `tail-not-by-length` then leave the same disks, so no rule can tell them apart.
+The restore lacks that disk's last two seconds at most, and its copy freezes with them, unless the era begins from it.
 
 A rogue follower can show a short tail, and so cost the last second, if the other follower's disk is lost too.
 To take the leader's word then would let a rogue leader append entries that nobody has checked.
 
-**Tests.** `TestALeadersBackupHasEveryWriteFromBeforeItBegan`, `TestABackupNamesAShardThatGivesNoReceipt`, `TestASuccessorKeepsEveryWriteOnASurvivingDisk`, `TestABackupKeepsTheWritesThatHaveNoStoredReceipt` and `TestAnAbandonedTailIsNoBase`.
+**Tests.** `TestARestoreKeepsTheTailOfAMemberThatWasReplaced`, `TestASuccessorKeepsTheTailOfAMemberThatWasReplaced`, `TestARoguesShortTrailHidesNoWrite`, `TestALeadersBackupHasEveryWriteFromBeforeItBegan`, `TestABackupNamesAShardThatGivesNoReceipt`, `TestASuccessorKeepsEveryWriteOnASurvivingDisk`, `TestABackupKeepsTheWritesThatHaveNoStoredReceipt` and `TestAnAbandonedTailIsNoBase`.

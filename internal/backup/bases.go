@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/member"
 	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/reference"
@@ -77,6 +78,7 @@ type shardCopy struct {
 	epoch     epoch.Certified
 	tail      ranking.Tail
 	stretches []stretch
+	trails    []*frame.Trail
 
 	served     epoch.Certified
 	servedTail ranking.Tail
@@ -108,6 +110,12 @@ func (c *shardCopy) open(checker *charter.Checker, s charter.Shard, remains memb
 	}
 	if c.served.Shard = s; err == nil {
 		c.servedTail, err = c.openEpoch(checker, &c.served, remains.Served, remains.ServedTail)
+	}
+	for _, encoded := range remains.Trails {
+		t, bad := frame.OpenTrail(ranking.CheckerOf(checker, ranking.EpochOf(encoded).Era), encoded)
+		if err = cmp.Or(err, bad); t.Epoch.Shard == s {
+			c.trails = append(c.trails, t)
+		}
 	}
 	if err == nil && (ofReceipt != s || ofBeyond != s || c.epoch.Shard != s || c.served.Shard != s) {
 		err = errors.New("it is of another shard")
@@ -202,6 +210,13 @@ func chooseBase(union *charter.Charter, s charter.Shard, copies []*shardCopy) (b
 	for _, c := range copies {
 		if from, ok := recordsAt(copies, receipt, newest.Era, c.beyond.Point); ok && c.beyond.Era == newest.Era {
 			extend(c.beyond.Point, c.beyond.Origin.Epoch, from)
+		}
+		for _, t := range c.trails {
+			for _, p := range t.Points() {
+				if from, ok := recordsAt(copies, receipt, newest.Era, p); ok && t.Epoch.Era == newest.Era {
+					extend(p, t.Epoch.Number-1, from)
+				}
+			}
 		}
 	}
 	// A leader's word alone is taken only if no follower's disk is left, just as a survivor's would be.

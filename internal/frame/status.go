@@ -80,6 +80,7 @@ type SeatStatus struct {
 	HasReceipt bool   `json:",omitempty"`
 	Receipt    []byte `json:",omitempty"`
 	Tail       []byte `json:",omitempty"` // an ranking.Tail that comes with it, if it has the records there too
+	Trail      []byte `json:",omitempty"` // likewise, a [Trail] from the last point of its ledger that a later epoch has kept
 	// LacksBase says that this member has stopped, and no source has supplied it with the ledger up to its epoch's base.
 	LacksBase bool `json:",omitempty"`
 	// SeeksBase says that it lacks that ledger, and has yet to get it or to give up.

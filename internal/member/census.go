@@ -122,7 +122,7 @@ func (c *census) hear(from charter.ID, f *frame.Status) {
 	if i := slices.IndexFunc(f.Seats, func(seat frame.SeatStatus) bool { return seat.Shard == c.m.shard }); i >= 0 {
 		a.Seat = new(f.Seats[i])
 		a.Seat.Complains, a.Seat.Awaits = nil, nil
-		if len(a.Seat.State)+len(a.Seat.Receipt)+len(a.Seat.Tail)+16*len(a.Seat.Exhausted) > accountBytes {
+		if len(a.Seat.State)+len(a.Seat.Receipt)+len(a.Seat.Tail)+len(a.Seat.Trail)+16*len(a.Seat.Exhausted) > accountBytes {
 			return
 		}
 	}

@@ -22,6 +22,8 @@ type Remains struct {
 	// Stretches are the parts of its ledger that have no gap, in order. Each is the point before its first entry, and then a trail:
 	// the last point of it that is known to be final, and the digests of the entries after that.
 	Stretches [][]byte `json:"stretches,omitempty"`
+	// Trails are those that the server keeps to its last few epochs, if it lacks the records itself. Each is a [frame.Trail].
+	Trails [][]byte `json:"trails,omitempty"`
 }
 
 // Vouched is the part of [Remains] that shows how far a server has vouched. It is still that of a predecessor until the disk has an epoch in a successor.

@@ -29,15 +29,15 @@ func (m *Member) Describe(status *frame.Status, withRemains bool) {
 		// One that is still catching up shows none, so that nobody is advised to give up what it is about to have.
 		// One that is joining will either open or stop.
 		isBehind := m.lacksBase() || m.state != Frozen && seat.Filling && !seat.Full
-		isAdvancing := isBehind && !m.filler.hasAskedAll() && !m.standing.hasSignedBase() || m.state == Joining || m.mayYetFreeze()
+		isAdvancing := isBehind && !m.filler.hasAskedAll() && !m.standing.hasSignedBase() || m.state == Joining || m.mayYetFreeze() || m.tracker.mayYetFind(now)
 		seat.LacksBase = m.lacksBase() && !isAdvancing
 		seat.SeeksBase = m.isSeated() && !m.hasBase() && !seat.LacksBase
 		seat.Final, seat.HasEntries = m.copy.Final().Index, !m.copy.MayBeginAt(reference.Point{})
 		seat.Stamp, seat.Exhausted = m.stamp(), maps.Clone(m.filler.exhausted())
 		seat.Awaits = m.standing.awaited()
 		seat.HasReceipt = m.copy.HeldIndex() > 0 || len(held(m.copy, m.epoch)) > 0
-		if withRemains && len(status.Seats) < mostReceipts && !isAdvancing {
-			seat.Receipt, seat.Tail = held(m.copy, m.epoch), m.shownTail()
+		if withRemains && hasRoomForRemains(status) && !isAdvancing {
+			seat.Receipt, seat.Tail, seat.Trail = held(m.copy, m.epoch), m.shownTail(), m.tracker.shown()
 		}
 	}
 	if serves && m.leader != nil {
@@ -47,6 +47,17 @@ func (m *Member) Describe(status *frame.Status, withRemains bool) {
 		status.Seats = append(status.Seats, seat)
 	}
 	status.AuditLag = max(status.AuditLag, m.auditLag(now))
+}
+
+func hasRoomForRemains(status *frame.Status) bool {
+	if len(status.Seats) >= mostReceipts {
+		return false
+	}
+	bytes := 0
+	for i := range status.Seats {
+		bytes += len(status.Seats[i].Trail)
+	}
+	return bytes < mostTrailBytes
 }
 
 // awaitsDiscarding reports whether the copy is of no more use than a frozen one.

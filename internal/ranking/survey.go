@@ -26,7 +26,7 @@ type Disk struct {
 	// Receipt is the newest for which it says that it has the records. It is checked. Unshown says that it has yet to show all that it has.
 	Receipt Rank
 	Unshown bool
-	// Base is where the shard could begin again from this disk: at its tail, if that is beyond the receipt.
+	// Base is where the shard could begin again from this disk: at its tail or on a trail, if that is beyond the receipt.
 	Base       Rank
 	Epoch      uint64 // in which that receipt was made
 	End        uint64 // of its ledger, by its own word, which can count against it and never for it
@@ -97,6 +97,9 @@ func (v *Survey) open(c *charter.Checker, a Account) Disk {
 		d.tail, _ = OpenTail(c, seat.Tail, v.Shard, f.Epoch.Number, f.Epoch.Seats.Servers())
 	}
 	d.Base, d.Unshown = d.Receipt, d.Unshown || seat.SeeksBase
+	if t, err := frame.OpenTrail(c, seat.Trail); err == nil && t.Epoch.Shard == v.Shard && t.Epoch.Era == d.Receipt.Era && t.From.Index > d.Base.Index {
+		d.Base.Point = t.From
+	}
 	d.isStranded = isMember && seat.LacksBase && seat.State != frame.SeatLost
 	d.hasAll = isMember && seat.Full && seat.State != frame.SeatLost && !d.isStranded
 	if isMember && seat.Stalled > 0 {
@@ -114,7 +117,7 @@ func (v *Survey) startOfEra(c *charter.Charter, d Disk, tail []byte) (start Rank
 	start = Rank{Era: v.Era, Point: reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}}
 	t, err := ReadTail(tail)
 	isAdopted := v.Epoch == 0 && d.State != frame.SeatFrozen && d.Receipt.Index >= d.final && d.End == r.BaseIndex // which has erased its tail
-	return start, d.Receipt.Point == start.Point || err == nil && t.Point() == start.Point || isAdopted
+	return start, d.Receipt.Point == start.Point || d.Base.Point == start.Point || err == nil && t.Point() == start.Point || isAdopted
 }
 
 // mayBeginAtTail reports whether the tail that a disk shows may be a base. It must be of the last epoch that has served, which is that of the disk's receipt.

@@ -15,6 +15,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/member"
+	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -98,6 +99,9 @@ func (o *Offline) Remains() (map[charter.Shard]member.Remains, error) {
 		r, err := member.Survey(owners, past{o}, s, o.store.Copy(s), row)
 		if err == nil && r.Epoch == nil {
 			r.Vouched, err = o.vouchedBeforeAdoption(s)
+		}
+		if err == nil && (r.Receipt == nil || r.Beyond != nil) {
+			r.Trails, err = o.rows.lastTrails(s, ranking.EpochOf(r.Epoch).Epoch)
 		}
 		all[s] = r
 		return err

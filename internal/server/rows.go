@@ -27,6 +27,7 @@ const (
 	rowShard       = 'E' // shard → its newest epoch, as package member saves it. It is never deleted
 	rowBase        = 'B' // shard era epoch → the index of that epoch's base
 	rowAwaited     = 'S' // shard → an epoch, and the servers for which its `recover` waits
+	rowTrail       = 'L' // shard place → a [frame.Trail]
 	rowWitness     = 'C' // what package witness keeps of past epochs
 	rowEvidence    = 'X' // name → an evidence file
 	rowHeldSince   = 'W' // name → when that was first held, in seconds since 1970

@@ -110,6 +110,7 @@ func (a *arsenal) ofServer() []frame.Frame {
 		&frame.Seals{Heads: many(frame.MaxSeals, a.head)},
 		&frame.Branch{Vouch: *a.Sign(a.vouch(0)), Trail: evidence.Trail{From: reference.Point{Index: 1<<30 - epoch.Window}, Digests: make([]wire.Hash, epoch.Window)}},
 		&frame.Excerpt{Segment: &evidence.Segment{Passed: slices.Repeat([]*reference.Entry{entry(0)}, 512), Last: entry(0)}},
+		new(frame.TrailAsk), &frame.Trail{Epoch: *a.receipt.Epoch, From: a.receipt.Epoch.Base},
 		&frame.Status{Seats: make([]frame.SeatStatus, 1<<16)},
 		&frame.History{Versions: slices.Repeat([][]byte{a.noise(16 << 10)}, frame.MaxVersions)},
 		&frame.Claims{Query: new(everything), Declines: slices.Repeat([]frame.Decline{{Why: frame.Unable}}, frame.MaxParts)},

@@ -34,21 +34,6 @@ func TestACopyThatHasMissedTwoRecoversCatchesUp(t *testing.T) {
 	})
 }
 
-// The member crashes and is replaced. Then the three disks of the next epoch are lost.
-func TestARestoreKeepsTheTailOfAMemberThatWasReplaced(t *testing.T) {
-	knownbug.Open(t, "L641", "a write that its disk holds is lost")
-	play(t, sim.Setting{}, func(s *scene) {
-		s.writeWithNoStoredReceipt()
-		s.Kill(c)
-		s.overwrite("later", 3)
-		s.wipe(a, b, x)
-		s.Start(c)
-		if s.recoverAsAdvised(); string(s.must(bob, get("k")).Value) != "new" {
-			s.Fatal("a write that its disk holds is lost")
-		}
-	})
-}
-
 // The only backup that is left still has the ledger from the first restore's base on.
 func TestASecondRestoreGoesBackWithinItsBackupsLedger(t *testing.T) {
 	knownbug.Open(t, "L1521", "a write that was given up is back")

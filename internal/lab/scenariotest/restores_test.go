@@ -160,9 +160,15 @@ func TestTheFirstServersOwnDiskKeepsItsTailIfItComesTooLate(t *testing.T) {
 	})
 }
 
-// L2824: the tail is no base (L641), but it is the last trace of that write.
+// L2824: no trail is left, so the tail is no base (L641). But it is the last trace of that write.
 func TestAReplacedMemberKeepsATailThatARestoreGivesUp(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
+		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+			if _, ok := f.(*frame.Trail); ok {
+				return nil
+			}
+			return f
+		})
 		s.writeWithNoStoredReceipt()
 		s.Kill(c)
 		s.overwrite("later", 3)

@@ -137,13 +137,18 @@ func (q *sequence) work() {
 func (q *sequence) crash() (members ids, disks map[charter.ID]*relic) {
 	full, disks := q.members(), map[charter.ID]*relic{}
 	if q.oneIn(3) {
-		q.Wait(3 * second) // so that it has synced its last receipt: the tail of an epoch that has ended is no base
+		q.Wait(3 * second)
 		if q.operate(); slices.ContainsFunc(full, func(id charter.ID) bool { return !q.isSeated(id) }) {
 			full = q.members()
 		}
+		if q.findsDisks { // L641: it stores no receipt of these
+			q.write(2)
+		}
 		q.Kill(full[0])
 		disks[full[0]] = q.newRelic(full[0], q.Image(full[0]), false)
-		q.write(3)
+		if q.write(3); q.findsDisks {
+			q.Wait(2 * second) // for the trail to reach a disk
+		}
 	}
 	members = q.members()
 	q.Kill(members...)
@@ -407,7 +412,7 @@ func (q *sequence) find(changes []charter.Change) {
 		if isEvicted || slices.ContainsFunc(q.used, func(u *relic) bool { return u.name == r.name }) {
 			continue
 		}
-		if i < q.earlier { // its last writes are the tail of an epoch that has ended, which is no base (L641)
+		if i < q.earlier { // its last writes are the tail of an epoch that has ended, and no closer has left a trail
 			r = new(*r)
 			r.holds = nil
 		}
