@@ -47,7 +47,7 @@ func (c *Client) enter(s started, timeout time.Duration) (mustWake bool, err err
 	switch {
 	case c.closed:
 		return false, session.ErrClosed
-	case c.entrance.HasRoom(timeout):
+	case !c.entrance.Sheds(timeout), session.IsDearToRefuse(&s.op) && c.entrance.HasRoom(timeout):
 		c.entrance.Add(window.Entry[started]{Call: s, At: now, Timeout: timeout})
 	case len(c.refused) < maxRefused:
 		c.refused = append(c.refused, s.done)

@@ -8,7 +8,8 @@
 
 **Cause.** A window knew only the quickest answer that it had ever seen. And a session had at most 256 writes open on a shard, which at 400 ms is 640 a second.
 
-**Fix.** What an answer takes among at most 64 calls is the way's delay, and the target is an eighth more. Any quicker answer lowers it at once. So where waits vary widely, as on full processors, the target stays low.
+**Fix.** What an answer takes among at most 64 calls is [the way's delay](../internal/window/way.go) for as long as it is steady, and the target is an eighth more.
+A first version did not ask for steadiness. At the peak most windows hold few calls, so their targets would follow the queues upwards.
 [An earlier try](one-window.md) allowed twice the delay and more, and senders outbid each other. Writes go on in up to four series of numbers once the oldest has waited 250 ms.
 
 **The limit.** A client cannot tell a slow way from other clients' queues. So the target stops at three times the usual one, and slower answers still count as an overload.

@@ -9,7 +9,7 @@
 **Cause.** The client's goroutine takes 512 calls each time that it runs, and then waits behind every connection that is ready. A refused connection is ready again at once, and over HTTP a refusal costs half of an answer.
 So each round had 512 answers and thousands of refusals.
 
-**Fix.** Calls over HTTP, and a Go program's, wait for that goroutine as long as half of their time allows. Their connections bound them. Only etcd's API, which refuses undecoded, keeps the queue short.
+**Fix.** Gets, puts and deletes over HTTP wait for that goroutine as long as half of their time allows. Their connections bound them. Where refusals are cheap, the queue is still kept short.
 
 These are single runs on a crowded machine, with spinners on the gateway's core. The HTTP driver is not in the repository.
 

@@ -144,6 +144,9 @@ func (c *call) send(op client.Op, then ending) {
 		then(nil, problem)
 		return
 	}
+	if c.door == httpDoor {
+		op = session.DearToRefuse(op)
+	}
 	if c.receipts != nil && op.Kind != client.Get {
 		then = c.receipts.keeping(op, then)
 	}

@@ -27,7 +27,7 @@ func (s *Session) takeReplies(from *peer, f *frame.Replies, now time.Duration) {
 		case h.gap != nil: // the calls go again once it is closed
 		case e != nil && reply.Vouches.Of(&e.Epoch) && e.Era == h.epoch().Era: // a `recover` may have undone an older era's
 			s.takeReceipts(from, e, reply, now)
-			s.shed(h, now) // before the room goes to a call that can no longer be answered
+			s.shed(h) // before the room goes to a call that can no longer be answered
 			s.sampleSeal(reply.Vouches, now)
 			s.sampleReceipt(reply)
 		default:

@@ -299,7 +299,7 @@ func (s *Session) accept(r *directRead, now time.Duration) (ok bool) {
 	result := &Result{Direct: true, Index: uint64(at), charter: s.charter(), read: r}
 	result.describeRecord(&shown.Record, shown.Value)
 	if c := h.calls[flying].first; c == nil || c.last.at >= r.ticket.At { // a read that has passed a queue says nothing of its length
-		r.lineup.window.Answered(r.ticket, 1, now)
+		r.lineup.window.AnsweredByShortcut(r.ticket, 1, now)
 	}
 	s.land(r)
 	if h.noteWork(1, now-r.ticket.At, now); h.calls[flying].first == nil {

@@ -38,7 +38,8 @@ type Op struct {
 	// It is for a caller that derives its write from a request of its own, and may derive another from a repeat.
 	IdempotencyBody []byte
 
-	isAtPresent bool
+	isAtPresent    bool
+	isDearToRefuse bool
 }
 
 // Every failure wraps one of these.
@@ -180,3 +181,12 @@ func (r *Result) Signed() *evidence.Receipt {
 	}
 	return nil
 }
+
+// DearToRefuse returns an operation whose refusal would cost this process nearly as much as its answer. It waits for a client that is behind.
+func DearToRefuse(op Op) Op {
+	op.isDearToRefuse = true
+	return op
+}
+
+// IsDearToRefuse reports whether an operation is from [DearToRefuse].
+func IsDearToRefuse(op *Op) bool { return op.isDearToRefuse }

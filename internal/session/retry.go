@@ -123,7 +123,7 @@ func (s *Session) tickCalls(now time.Duration) {
 	})
 	for _, h := range s.active {
 		s.expire(h, now)
-		s.shed(h, now)
+		s.shed(h)
 		s.releaseTxns(h, now)
 		s.resendOvertaken(h, now)
 		s.resendLocked(h, now)

@@ -114,11 +114,19 @@ func (f *flow) hasOutlasted(startedAt, deadline time.Duration) bool {
 	return waited >= window.MayWait(deadline-startedAt, f.took) || waited >= f.took && deadline-f.last <= f.took+f.took/8
 }
 
+// hasKeptTooLong is the quicker to say so in an overload, which lets in calls that there is no room for until it is found, and in its stalls.
+func (h *shard) hasKeptTooLong(c *call) bool {
+	if h.backlog.IsOverloaded() && h.flow.last-c.startedAt >= (c.deadline-c.startedAt)/4 {
+		return true
+	}
+	return h.flow.hasOutlasted(c.startedAt, c.deadline)
+}
+
 // shed refuses the oldest calls, if they should not have been admitted and have surely had no effect.
-func (s *Session) shed(h *shard, now time.Duration) {
+func (s *Session) shed(h *shard) {
 	for _, waiting := range [...]state{newRead, newWrite, resending, queuedTxn} {
 		for c := range h.calls[waiting].all {
-			if c.inDoubt() || !h.flow.hasOutlasted(c.startedAt, c.deadline) {
+			if c.inDoubt() || !h.hasKeptTooLong(c) {
 				break
 			}
 			s.giveUp(c, ErrOverloaded, "it is sent more than it can answer")

@@ -12,7 +12,8 @@ import (
 // Only then is the queue kept short, since a long one would never drain. Each call counts as demand when it comes,
 // whatever its time-out and whatever becomes of it. So a refusal changes nothing, and a stall needs no excuse.
 type Backlog struct {
-	// Whole optionally counts this queue's calls together with others'. Demand that has only moved among them is no flood.
+	// Whole optionally counts this queue's calls together with others'. Demand that has only moved among them is no flood,
+	// and an overload of the whole is one of each.
 	Whole *Backlog
 	// standsFor is how long a long queue may fail to shrink, under a demand that was carried before. It is 5 s if it is 0.
 	standsFor time.Duration
@@ -30,7 +31,7 @@ type period struct {
 	since        time.Duration
 	quickest     time.Duration // of its answers
 	came, served int
-	wasLong      bool // the queue, when some call came
+	cameLate     int // to a long queue
 }
 
 const (
@@ -42,7 +43,9 @@ const (
 	// So a flood is an overload after half a second, and no single burst is one. While the queue is short, it falls by relief.
 	mostExcess, relief     = 2, 0.5
 	overload, mostPressure = time.Second, 1300 * time.Millisecond
-	usuallyStandsFor       = 5 * time.Second
+	// It counts as long if more than one call in manyLate finds it so.
+	manyLate         = 8
+	usuallyStandsFor = 5 * time.Second
 	// A queue shrinks if its drift is below this. Each period has driftWeight in that, as calls and answers come in clumps.
 	shrinkingDrift, driftWeight = -0.08, 1.0 / 3
 
@@ -59,14 +62,15 @@ func MayWait(timeout, latency time.Duration) time.Duration {
 
 // Came counts a call of some weight that finds so many waiting, of which the first has waited for so long.
 func (b *Backlog) Came(weight, waiting int, waited, now time.Duration) {
-	if waiting <= 0 && now-b.cameAt >= overload {
-		b.pressure = 0
-	}
-	b.cameAt = now
-	b.period.came += weight
-	b.period.wasLong = b.period.wasLong || b.isLonger(shortWait, waiting, waited)
-	if b.Whole != nil {
-		b.Whole.period.came += weight
+	isLong := b.isLonger(shortWait, waiting, waited)
+	for ; b != nil; b = b.Whole {
+		if waiting <= 0 && now-b.cameAt >= overload {
+			b.pressure = 0
+		}
+		b.cameAt = now
+		if b.period.came += weight; isLong {
+			b.period.cameLate += weight
+		}
 	}
 }
 
@@ -98,7 +102,7 @@ func (b *Backlog) reckon(seconds float64, countsFor time.Duration) {
 
 func (b *Backlog) growth() float64 {
 	switch {
-	case !b.period.wasLong:
+	case b.period.cameLate*manyLate <= b.period.came:
 		return -relief
 	case b.Whole != nil:
 		return min(b.excess, b.Whole.excess)
@@ -107,7 +111,9 @@ func (b *Backlog) growth() float64 {
 }
 
 // IsOverloaded reports whether demand keeps outrunning the service.
-func (b *Backlog) IsOverloaded() bool { return b.pressure >= overload }
+func (b *Backlog) IsOverloaded() bool {
+	return b.pressure >= overload || b.Whole != nil && b.Whole.IsOverloaded()
+}
 
 // Admits reports whether a call that may wait for some time can join so many others, of which the first has waited for so long.
 func (b *Backlog) Admits(waiting int, waited, mayWait time.Duration) bool {

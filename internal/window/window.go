@@ -25,13 +25,6 @@ func Weight(bytes int) int { return 1 + bytes/WeightBytes }
 // Over a long way, the target is so many times what an answer takes with no queue, but at most twice the usual target.
 const timesQuickest = 3
 
-// FewCalls cause no overload, however slow their answers are.
-const FewCalls = 64
-
-// So what an answer takes among no more than those is the way's delay, which a smaller window would not shorten. The target is an eighth
-// more than that. Other senders' queues look the same, and each would outbid the rest, so it is at most longestTarget times the usual one.
-const longestTarget = 3
-
 // Limits are a window's constants.
 type Limits struct {
 	Spare  int           // may be under way however slow the answers are
@@ -46,7 +39,7 @@ type Window struct {
 	answered   int           // in all
 	took       time.Duration // a moving average
 	quickest   time.Duration // about what an answer takes with no queue; 0 before the first
-	way, wayAt time.Duration // the way's delay now, and when that was last seen
+	way        way
 	shrunkAt   time.Duration
 	overdraft  *Overdraft    // or nil
 	overdrawn  int           // its part of that
@@ -83,15 +76,18 @@ func (w *Window) Give(weight int) {
 
 // Answered learns from the time that a weight has taken. It moves the window by at most that weight, or takes away unused room.
 func (w *Window) Answered(t Ticket, weight int, now time.Duration) {
+	w.way.note(t, now)
+	w.AnsweredByShortcut(t, weight, now)
+}
+
+// AnsweredByShortcut is Answered for a call that has gone only a part of the usual way.
+func (w *Window) AnsweredByShortcut(t Ticket, weight int, now time.Duration) {
 	w.answered += weight
 	if w.overdraft != nil && t.At >= w.fullUntil {
 		w.overdraft.earn(weight, now)
 	}
 	took := w.measure(t, now)
-	if now-t.At <= w.way || t.ahead <= FewCalls && t.At >= w.wayAt {
-		w.way, w.wayAt = now-t.At, now
-	}
-	switch target := w.target(); {
+	switch target := w.target(now); {
 	case t.At < w.shrunkAt:
 	case took <= target/2:
 		w.size = min(max(w.size, t.ahead)+weight, t.ahead+w.limits.Burst)
@@ -103,8 +99,8 @@ func (w *Window) Answered(t Ticket, weight int, now time.Duration) {
 	}
 }
 
-func (w *Window) target() time.Duration {
-	return max(w.limits.Target, timesQuickest*w.quickest, min(w.way+w.way/8, longestTarget*w.limits.Target))
+func (w *Window) target(now time.Duration) time.Duration {
+	return max(w.limits.Target, timesQuickest*w.quickest, min(w.way.target(now), longestTarget*w.limits.Target))
 }
 
 // measure returns how long an answer took, or the recent average if that is less, since one slow answer is no queue.
