@@ -2,9 +2,11 @@ package store_test
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/store"
@@ -28,13 +30,19 @@ func (p *plot) version(key string, revision uint64, ofKey, ofShard *reference.Re
 // forgePast has the honest server fill from a root with some records, whose shard's chain begins at newest.
 func (p *plot) forgePast(newest *reference.Record, records map[string]*reference.Record) {
 	p.put(p.key, "1")
-	p.forge(func(state []trie.Item) []trie.Item {
+	p.forge(p.pastOf(newest, records))
+}
+
+func (p *plot) pastOf(newest *reference.Record, records map[string]*reference.Record) func([]trie.Item) []trie.Item {
+	return func(state []trie.Item) []trie.Item {
 		items := []trie.Item{{Key: state[0].Key, Value: bytes.Replace(state[0].Value, p.shard.Machine.Newest().Append(nil), newest.Link().Append(nil), 1)}}
 		for key, r := range records {
-			items = append(items, recordItem(key, r.Append(nil)))
+			if r.Revision != 0 {
+				items = append(items, recordItem(key, r.Append(nil)))
+			}
 		}
 		return items
-	})
+	}
 }
 
 // tryPast holds against the honest server all that it would claim as of some revisions, and of the changes since.
@@ -107,4 +115,48 @@ func TestACopyThatHasFilledServesOldRevisionsOnceItHasVettedThem(t *testing.T) {
 			t.Errorf("after its upkeep the copy gives %d lines of %d (%v)", len(x.Lines), lines, ok)
 		}
 	}
+}
+
+// K11, A1542. The same for any tangle of versions, in one root or two, whenever they are fetched and whatever is written on top.
+func TestNoTangleOfVersionsFramesTheServerThatFillsFromIt(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := &scheme{plot: newPlotUnder(t, charter.FourthRules), Rand: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))}
+		s.keys = []string{s.key, s.ghost}
+		s.put(s.key, "1")
+		made, revisions := map[string][]*reference.Record{s.key: {{}}, s.ghost: {{}}}, []uint64{0, 1, 2, 3, 4, 5, 6, 8, 10, 75}
+		recent := func(key string) *reference.Record { return pick(s, made[key][max(0, len(made[key])-2):]...) }
+		for range 1 + s.IntN(2) {
+			newest := new(reference.Record)
+			for range 1 + s.IntN(6) {
+				key := pick(s, s.keys...)
+				before := recent(key)
+				for range pick(s, 1, 1, 1, 1, 1, 1, 1, 2, 2, 70) {
+					before = s.version(key, max(before.Revision, lately)-lately+1+uint64(s.IntN(2)), before, pick(s, newest, newest, newest, before))
+					newest = before
+				}
+				made[key] = append(made[key], before)
+			}
+			final := s.falsify(s.pastOf(newest, map[string]*reference.Record{s.key: recent(s.key), s.ghost: recent(s.ghost)}))
+			if s.fill(final); s.honest.Ran() != final.Point {
+				return
+			}
+			s.goOn(final)
+			for range 8 {
+				switch s.IntN(6) {
+				case 0, 1:
+					s.giveVersions(final)
+				case 2:
+					s.put(pick(s, s.keys...), "2")
+				case 3:
+					s.honest.commit()
+					s.honest.crash()
+				case 4:
+					s.Wait(pick(s, time.Minute, time.Minute, 2*history))
+				}
+				s.settle()
+				s.honest.tidy()
+				s.tryPast(pick(s, revisions...))
+			}
+		}
+	})
 }
