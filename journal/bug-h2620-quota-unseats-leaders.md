@@ -1,6 +1,6 @@
 # H2620, H2703: a firm at twice its quota unseated leaders, and could not delete
 
-> **Current.** Fixed, but sessions still count for ever.
+> **Current.** Fixed.
 
 **Found by** independent, model-run tests of the fixes to transactions (H2620), and of the core (H2703).
 
@@ -13,6 +13,6 @@ Further ones get the new status `Unheeded`, which ends the call at once and blam
 
 **Cost.** Such a call is "unknown", since nothing keeps it from applying once the rights change.
 
-**Left.** Every other session counts for 32 KiB for ever, as it is kept for ever. Counting its present size would let a firm begin many small ones, and then grow them to 128 times its quota.
+**Left.** Every other session counts for 32 KiB until [it is forgotten](bug-k18-no-quotas.md). Counting its present size would let a firm begin many small ones, and then grow them to 128 times its quota.
 
 **Tests.** `TestAFirmFarBeyondItsQuotaIsDeniedAndMayDelete`, `TestFutileWritesLeaveOnlySoMuch`.

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -33,6 +34,8 @@ var (
 	// encodedTitle matches the title in base64, even across a line break.
 	encodedTitle = regexp.MustCompile(strings.Join(strings.Split(base64.StdEncoding.EncodeToString([]byte(title)), ""), `\W*`))
 	crlfTitle    = regexp.MustCompile(`^` + title + `\d+\r`)
+	// jsonEscape matches a character of ASCII, as some encoders of JSON write the signs of base64.
+	jsonEscape = regexp.MustCompile(`\\u00[0-7][[:xdigit:]]`)
 	// otherTitle begins the binary files that are no evidence, but whose records may hold receipts.
 	otherTitle = regexp.MustCompile(`^ledgerwatch (export|imported history) \d+\n`)
 
@@ -56,6 +59,10 @@ func Evidence(file []byte, wellFormed func([]byte) error) ([]byte, error) {
 	if otherTitle.MatchString(text) {
 		return file, nil
 	}
+	text = jsonEscape.ReplaceAllStringFunc(text, func(escape string) string {
+		plain, _ := strconv.Unquote(`"` + escape + `"`) // the pattern matches only valid ones
+		return plain
+	})
 	if at := encodedTitle.FindStringIndex(text); at != nil {
 		return decode(text, at[0], wellFormed)
 	}

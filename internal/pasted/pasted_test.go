@@ -54,6 +54,7 @@ func TestEvidenceIsFoundHoweverItWasKept(t *testing.T) {
 			"by a word processor":   "“" + wrap(encoded, 70, "\u200b") + "\u00a0”",
 			"among headers":         "HTTP/1.1 200 OK\r\nLedgerwatch-Receipt: " + encoded + "\r\nContent-Length: 0\r\n\r\n",
 			"in JSON":               `{"outcome":"ok","receipt":"` + strings.ReplaceAll(wrap(encoded, 76, `\r\n`), "/", `\/`) + `"}`,
+			"escaped (W3123)":       `"` + strings.NewReplacer("+", `\u002B`, "/", `\u002f`, "=", `\u003D`).Replace(encoded) + `"`,
 			"wrapped and indented":  "  " + wrap(encoded, 20, " \n\t"),
 			"in a quoted letter":    "Dear auditor,\n> " + wrap(encoded, 72, "\r\n> ") + "\n>\n> Kind regards\n> -- \n> Acme",
 			"in the source of mail": mailed.String(),

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/openfiles"
 )
 
 const (
@@ -27,9 +28,11 @@ var errQuiet = errors.New("the peer has gone quiet, and another needs the memory
 
 // An account bounds the memory that a firm can tie up, however many members and connections it has.
 type account struct {
-	held    atomic.Int64
-	limit   int64
-	pool    *pool    // nil if there is no limit on memory
+	held  atomic.Int64
+	limit int64
+	pool  *pool // nil if there is no limit on memory
+	// bound, if set, returns a further limit, which may change.
+	bound   func() int64
 	holders sync.Map // of *conn: those that keep what they hold for as long as their peer likes
 }
 
@@ -60,12 +63,17 @@ func (t *Transport) accountsOf(m *charter.Member) *accounts {
 		share = max(minHeld, int64(t.cfg.MemoryBytes/accountsPart))
 	}
 	frames := min(share, maxHeld)
-	fresh := &accounts{sending: account{limit: frames}, receiving: account{limit: frames}, connections: account{limit: share}}
+	fresh := &accounts{sending: account{limit: frames}, receiving: account{limit: frames}, connections: account{limit: share, bound: t.firmsFiles}}
 	if t.cfg.MemoryBytes != 0 {
 		fresh.sending.pool, fresh.receiving.pool, fresh.connections.pool = &t.pools.sending, &t.pools.receiving, &t.pools.connections
 	}
 	a, _ := t.accounts.LoadOrStore(owner, fresh)
 	return a.(*accounts)
+}
+
+// firmsFiles returns the connBytes of the connections that one firm's clients may have. All firms' together leave half of the files free.
+func (t *Transport) firmsFiles() int64 {
+	return int64(min(openfiles.Share(2*t.charter().Firms()), math.MaxInt32)) * connBytes
 }
 
 // ceiling returns the most that the account may hold, beside what the others of its pool hold now.
@@ -83,7 +91,7 @@ var reserving sync.Mutex
 func (a *account) reserve(n int) bool {
 	reserving.Lock()
 	defer reserving.Unlock()
-	fits := a.held.Load()+int64(n) <= a.ceiling()
+	fits := a.held.Load()+int64(n) <= a.ceiling() && (a.bound == nil || a.held.Load()+int64(n) <= a.bound())
 	if fits {
 		a.charge(n)
 	}

@@ -26,7 +26,7 @@ const (
 var (
 	errReplaced = errors.New("the server dialled again")
 	errTooMany  = errors.New("too many connections with one client key: share a client, or enrol more keys")
-	errFirmFull = errors.New("its firm's clients have all the connections that --memory-mib allows: have them share a client or a gateway, or raise that limit")
+	errFirmFull = errors.New("its firm's clients have all the connections that --memory-mib and `ulimit -n` allow: have them share a client or a gateway, or raise those limits")
 )
 
 // inbound is the state of the connections that others have dialled.
