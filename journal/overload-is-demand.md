@@ -12,7 +12,7 @@ Whatever else left a queue needed an excuse, and seven places gave one. A slow s
 A call waits for as long as its own time-out allows. [A backlog](../internal/window/backlog.go) counts each call that comes, whatever becomes of it, against the most that it has lately served.
 It keeps its queue short only once that is long and does not shrink: after half a second at three times that rate, and after five seconds at a demand that was carried before.
 
-Gone are all the excuses, the memory of refusals and of callers' patience, and the overload that a line-up's shards shared.
+Gone are the excuses, but for [one about silence](bug-h3240-a-pile-taken-for-a-flood.md), as are the memory of refusals and of callers' patience, and the overload that a line-up's shards shared.
 
 ## What else was considered
 

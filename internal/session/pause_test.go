@@ -69,3 +69,16 @@ func TestPaymentsThatWaitedForPausedShardsAreMade(t *testing.T) {
 		t.Errorf("%d payments failed, such as with %v", len(failed), failed[0].err)
 	}
 }
+
+// H3240. A client takes a second to read what its pause has piled up.
+func TestAPileThatComesBitByBitIsNoFlood(t *testing.T) {
+	const capacity, load, pause = 15, 10, 3 * time.Second
+	l := newQueuedLeader(t)
+	all := l.offer(time.Second, load, capacity)
+	l.now += pause
+	all = slices.Concat(all, l.offer(pause/3, 4*load, capacity), l.offer(2*pause, load, capacity))
+	l.offer(time.Second, 0, capacity)
+	if failed := slices.DeleteFunc(all, func(o *outcome) bool { return o.ended && o.err == nil }); len(failed) > 0 {
+		t.Errorf("%d calls failed, such as with %v", len(failed), failed[0].err)
+	}
+}

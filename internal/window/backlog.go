@@ -23,7 +23,10 @@ type Backlog struct {
 	excess   float64 // how fast the last period raised the pressure, if the queue was long
 	pressure time.Duration
 	cameAt   time.Duration
-	period   period
+	// So many calls of a silence may still come, until some time.
+	owed      int
+	owedUntil time.Duration
+	period    period
 }
 
 // A period ends when a call is served. It is as long as an answer takes, or shortestPeriod, and counts for twice that at most.
@@ -51,6 +54,8 @@ const (
 
 	// The rate rises at once, and takes about fallsIn to fall, so that a moment's slowness refuses nothing.
 	fallsIn = 5 * time.Second
+	// longestSilence bounds what a flood gains by resting first.
+	longestSilence = 5 * time.Second
 	// spareRate is added to it, since a few calls say little of what could be served.
 	spareRate = 4
 )
@@ -64,13 +69,28 @@ func MayWait(timeout, latency time.Duration) time.Duration {
 func (b *Backlog) Came(weight, waiting int, waited, now time.Duration) {
 	isLong := b.isLonger(shortWait, waiting, waited)
 	for ; b != nil; b = b.Whole {
-		if waiting <= 0 && now-b.cameAt >= overload {
-			b.pressure = 0
+		if silence := now - b.cameAt; silence >= 2*shortestPeriod {
+			b.noteSilence(silence, now)
 		}
 		b.cameAt = now
-		if b.period.came += weight; isLong {
+		if b.owed > 0 && now < b.owedUntil {
+			b.owed -= weight
+		} else if b.period.came += weight; isLong {
 			b.period.cameLate += weight
 		}
+	}
+}
+
+// noteSilence learns that no call has come for a while. Its share may yet come, if the callers or this process were paused, and is no new demand.
+func (b *Backlog) noteSilence(silence, now time.Duration) {
+	if silence >= overload {
+		b.pressure = 0
+	}
+	if silence = min(silence, longestSilence); b.Whole == nil && !b.IsOverloaded() {
+		if now >= b.owedUntil {
+			b.owed = 0
+		}
+		b.owed, b.owedUntil = max(b.owed, b.servedIn(silence)), max(b.owedUntil, now+silence)
 	}
 }
 
