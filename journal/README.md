@@ -407,6 +407,7 @@ The README lists [those that are open](../README.md#known-issues).
 **Hangs and other broken promises (H)**
 
 - [bug-h2590-a-link-of-another-key.md](bug-h2590-a-link-of-another-key.md): a link that is newer than its key is denied at once.
+- [bug-h3125-a-revoked-gateway-is-healthy.md](bug-h3125-a-revoked-gateway-is-healthy.md): health checks look at the gateway's own standing.
 - [bug-h1287-two-slow-firms.md](bug-h1287-two-slow-firms.md): two slow servers no longer excuse each other.
 - [bug-h2900-two-members-that-keep-pausing.md](bug-h2900-two-members-that-keep-pausing.md): a follower that keeps pausing heeds the other's complaint.
 - [bug-h2881-doubts-refuse-calls-at-the-peak.md](bug-h2881-doubts-refuse-calls-at-the-peak.md): a client waits for a member that is answering its doubts.

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	health "google.golang.org/grpc/health/grpc_health_v1"
+
+	"quayside.example/ledgerwatch/charter"
 )
 
 func TestEveryHealthCheckFailsWhileNothingIsServed(t *testing.T) {
@@ -23,4 +25,16 @@ func TestEveryHealthCheckFailsWhileNothingIsServed(t *testing.T) {
 	await("503 503 503 200 NOT_SERVING")
 	u.Start("s1", "s2", "s3", "s4")
 	await("200 200 200 200 SERVING")
+}
+
+// H3125.
+func TestARevokedGatewayIsNotHealthy(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	d := door{t, open(t, u.config(t, "c5"))}
+	d.want(200, "PUT", "/v1/kv/k", "v")
+	u.Amend(charter.Change{Kind: charter.RevokeClient, Name: "c5"})
+	eventually(t, "the gateway has the amendment", func() bool { return d.send("GET", "/v1/kv/k", nil).code == 403 })
+	d.want(503, "GET", "/healthz", "")
+	door{t, g}.want(200, "GET", "/healthz", "")
 }

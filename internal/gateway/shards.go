@@ -106,9 +106,12 @@ func ListShards(shards []charter.Shard) string {
 	return strings.ReplaceAll(strings.Trim(fmt.Sprint(shards), "[]"), " ", ",")
 }
 
-// ailment is why every health check fails: that no shard serves, which is how a gateway that is cut off sees the union.
+// ailment is why every health check fails: that its key is revoked, or that no shard serves, which is how a gateway that is cut off sees the union.
 // One stopped shard is no reason, as another gateway would find it just as stopped.
 func (l *lookout) ailment() string {
+	if l.client.Charter().Member(l.self.ID).Standing != charter.Active {
+		return "an amendment has revoked or replaced this gateway's key"
+	}
 	if serving(l.client.Status()) > 0 || serving(l.client.Refresh(context.Background())) > 0 {
 		return ""
 	}
