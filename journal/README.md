@@ -256,6 +256,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h3101-quota-miscounts.md](bug-h3101-quota-miscounts.md): a quota counted records that were gone, or older than itself.
 - [bug-w3124-the-other-door.md](bug-w3124-the-other-door.md): a transaction of one write was no repeat at the other door.
 - [bug-w3221-found-by-deals.md](bug-w3221-found-by-deals.md): a repeat had an effect too many, and a lagging server called a step malformed.
+- [bug-h3223-first-transaction.md](bug-h3223-first-transaction.md): a union's first transaction could be left in doubt.
 - [bug-w2702-repeats-that-read-the-past.md](bug-w2702-repeats-that-read-the-past.md): repeats of an etcd Txn that reads at a revision were answered wrongly.
 - [bug-c2622-large-gets-commit.md](bug-c2622-large-gets-commit.md): transactions that got too much were made, and took gigabytes.
 - [bug-h2620-quota-unseats-leaders.md](bug-h2620-quota-unseats-leaders.md): a firm at twice its quota unseated leaders, and could not delete.

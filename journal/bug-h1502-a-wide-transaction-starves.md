@@ -43,6 +43,8 @@ A first version kept one bit of 64 for each key. A client could have set them al
 
 **What is left.** Where syncs take seconds, a payment holds its locks for longer than any attempt lives. We tried reservations that outlast their attempt by six seconds, and hold off every newcomer.
 The marked test still failed, and a dead gateway could have held accounts for that long. Under rules 1 to 3 no shard can abort a patient transaction, and the three rules above failed.
+It is also refused while its keys get more payments than they can take, since each attempt joins their queues at the back. A draft of the scenario `mixed-races` showed that in two runs of two, with queues of 1 to 8 s.
+To let it go first would let any client do so for ever ([H3220](bug-h3220-overlapping-locks.md)).
 
 **Tests.** `TestAWideTransactionIsMadeAmongBusyAccountsOnDistantMachines`, `TestRivalWideTransactionsAreAllMade`, `TestReservationsEndSoonAfterTheirClient`, `TestOnlyWhoMayHoldLocksElsewhereGivesWayToAReservation`
 and `TestALeaderTurnsNoPatientTransactionBackOnceAReservationHasEnded`. `TestAWideTransactionIsMadeAmongBusyAccounts` stays marked.

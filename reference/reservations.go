@@ -16,6 +16,8 @@ import (
 //
 // A transaction that waits at all its shards at once could deadlock. So it is senior to those that do not, and to younger ones that do. One that may
 // hold locks elsewhere is aborted, rather than wait for a key that is reserved for its senior. Every cycle of waits has such a one.
+//
+// Attack: a client always has a senior reservation. Defence: one that has long given way becomes stubborn, and then only a deadline ends a deadlock.
 
 // These bound the reservations of a shard, and of one firm there. The most junior go without, which costs only time.
 const maxReservations, maxReservationsOfFirm = 48, 6
@@ -139,7 +141,7 @@ func (m *Machine) rivals(t *Txn, get func(wire.Hash) []byte) (hasSenior, hasOppo
 
 func (m *Machine) mustGiveWay(t *Txn, get func(wire.Hash) []byte) bool {
 	hasSenior, _ := m.rivals(t, get)
-	return hasSenior && (t.AtOnce || t.Shards(m.terms)[0] != m.shard)
+	return hasSenior && !t.Stubborn && (t.AtOnce || t.Shards(m.terms)[0] != m.shard)
 }
 
 // MustGiveWay reports whether a patient transaction would now be aborted rather than wait.

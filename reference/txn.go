@@ -24,6 +24,8 @@ type Txn struct {
 	Patient bool
 	// AtOnce lets a patient one wait at all its shards together (reservations.go). Rules before the fourth have no such transaction.
 	AtOnce bool
+	// Stubborn has a patient one wait even behind such a one. It too needs the fourth rules.
+	Stubborn bool
 	// Idempotency counts for each firm and lowest key.
 	Idempotency Idempotency
 	// Tentative makes it leave no memo if it takes its second branch. Rules before the fourth have no such transaction.
@@ -230,7 +232,7 @@ func (t *Txn) Signed(c *charter.Checker) bool { return hasEverSigned(c, t.Client
 
 // IsInRules reports whether a charter's rules have such a transaction.
 func (t *Txn) IsInRules(c *charter.Charter) bool {
-	return !t.Tentative && !t.AtOnce || c.Rules() >= charter.FourthRules
+	return t.manner() <= isPatient || c.Rules() >= charter.FourthRules
 }
 
 // Counts reports whether a client has signed it, and the checker's rules have such a transaction.
@@ -277,7 +279,7 @@ func (t *Txn) Read(r *wire.Reader) {
 	t.Signature = r.Bytes(maxSignature)
 }
 
-const isPatient, isTentative, isAtOnce = 1, 2, 4
+const isPatient, isTentative, isAtOnce, isStubborn = 1, 2, 4, 8
 
 func (t *Txn) manner() (bits int) {
 	if t.Patient {
@@ -288,6 +290,9 @@ func (t *Txn) manner() (bits int) {
 	}
 	if t.AtOnce {
 		bits |= isAtOnce
+	}
+	if t.Stubborn {
+		bits |= isStubborn
 	}
 	return bits
 }
@@ -308,8 +313,8 @@ func (t *Txn) readBody(r *wire.Reader) {
 	*t = Txn{Client: charter.ID(r.Uint32())}
 	r.Fill(t.Nonce[:])
 	t.Time, t.Deadline = Time(r.UintBelow(EndOfTime)), Time(r.UintBelow(EndOfTime))
-	manner := r.UintBelow(2 * isAtOnce)
-	t.Patient, t.Tentative, t.AtOnce = manner&isPatient != 0, manner&isTentative != 0, manner&isAtOnce != 0
+	manner := r.UintBelow(2 * isStubborn)
+	t.Patient, t.Tentative, t.AtOnce, t.Stubborn = manner&isPatient != 0, manner&isTentative != 0, manner&isAtOnce != 0, manner&isStubborn != 0
 	t.Idempotency.read(r)
 	t.If = wire.ReadList(r, MaxTxnKeys, func(c *Comparison, r *wire.Reader) {
 		*c = Comparison{readKey(r), Field(r.UintBelow(uint64(FieldVersion) + 1)), Relation(r.UintBelow(uint64(Greater) + 1)), r.Uint()}

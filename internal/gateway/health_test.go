@@ -7,6 +7,7 @@ import (
 	health "google.golang.org/grpc/health/grpc_health_v1"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
 
 func TestEveryHealthCheckFailsWhileNothingIsServed(t *testing.T) {
@@ -37,4 +38,19 @@ func TestARevokedGatewayIsNotHealthy(t *testing.T) {
 	eventually(t, "the gateway has the amendment", func() bool { return d.send("GET", "/v1/kv/k", nil).code == 403 })
 	d.want(503, "GET", "/healthz", "")
 	door{t, g}.want(200, "GET", "/healthz", "")
+}
+
+func TestToolsTheHealthCheckFailsBehindNginx(t *testing.T) {
+	t.Parallel()
+	labtest.Tool(t, "nginx")
+	u := union{labtest.InProcess(t, 4, 4, 1, 1)}
+	_, address := behindNginx(t, u.config(t, "c1"), open)
+	await := func(code int) {
+		eventually(t, fmt.Sprint("the check says ", code), func() bool { return fetch(address, "GET", "/healthz", "").code == code })
+	}
+	await(200)
+	u.Stop("s1", "s2", "s3", "s4")
+	await(503)
+	u.Start("s1", "s2", "s3", "s4")
+	await(200)
 }

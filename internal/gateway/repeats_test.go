@@ -2,17 +2,21 @@ package gateway_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
 
 // guardedPayment compares a value, and its lowest key is one that it does not read.
@@ -254,6 +258,31 @@ func TestNoRepeatIsAdvisedForAValueThatHasExpired(t *testing.T) {
 	got := d.want(504, "POST", gateway.TxnPath, text, gateway.IdempotencyHeader, "pay")
 	if strings.Contains(got.body, "send it again") || !strings.Contains(got.body, fmt.Sprint(revision)) {
 		t.Error(got.body)
+	}
+}
+
+// H621. After a recovery nothing older can be read at a revision, and a history counts only where it has the transaction's own version.
+func TestARepeatLearnsWhatItFoundAfterARecovery(t *testing.T) {
+	t.Parallel()
+	const text = `{"then": [{"add": "acct/a", "by": "-1"}, {"get": "acct/a"}, {"get": "day"}, {"delete": "day"}]}`
+	u, g := serving(t, 1)
+	d := door{t, g}
+	d.openTheDay()
+	first := d.txn("then", text, gateway.IdempotencyHeader, "close")
+	u.AwaitHome()
+	old := must(u.Client("c2").Put(labtest.Context(t), []byte("day"), []byte("next"))).Signed().Epoch
+	member := func(seat int) string { return u.Charter.Called(old.Seats[seat].Server) }
+	councillors := []string{"council-f1", "council-f2"} // without them no epoch ends meanwhile
+	u.Stop(councillors...)
+	u.Stop(member(1), member(2))
+	must(0, errors.Join(os.RemoveAll(u.DataDir(member(1))), os.RemoveAll(u.DataDir(member(2)))))
+	u.Start(append(councillors, member(1), member(2))...)
+	u.Amend(charter.Change{Kind: charter.Recover, Epoch: old.Number, Term: time.Now().UTC().Format(time.RFC3339), Name: member(0)})
+	eventually(t, "the era has begun", func() bool {
+		return d.send("GET", fmt.Sprint("/v1/kv/day?revision=", first.Revision-1), nil).code == http.StatusGone
+	})
+	if again := d.repeats(first.Revision, text, "close"); !reflect.DeepEqual(again.Results, first.Results) {
+		t.Errorf("the first copy found %s, and the repeat %s", must(json.Marshal(first.Results)), must(json.Marshal(again.Results)))
 	}
 }
 

@@ -353,3 +353,10 @@ func overloadAccounts(t *testing.T, accounts, capacity int) {
 		t.Error("clocks should not be read for payments that are then refused (H1601)")
 	}
 }
+
+// H3223. The shard has had no time when it is asked for its clock.
+func TestTheFirstTransactionOfAUnionIsNotBackdated(t *testing.T) {
+	b := &bank{world: newWorld(t, 1)}
+	b.now = 2 * time.Hour
+	b.end(b.begin(session.Txn{Then: []session.Action{{Kind: reference.Put, Key: []byte("first")}}}), nil)
+}

@@ -18,6 +18,7 @@ const (
 	bankPrefix    = unrecorded + "bank/"
 	accountPrefix = bankPrefix + "acct/"
 	recordPrefix  = bankPrefix + "pay/"
+	slipPrefix    = bankPrefix + "slip/"
 	tag           = "{branch}"
 )
 
@@ -245,7 +246,7 @@ func (a *Attempt) isToldBy(text string) bool {
 	text = strings.Join(strings.Fields(text), " ")
 	says := func(format string, args ...any) bool { return strings.Contains(text, fmt.Sprintf(format, args...)) }
 	moved := func(by int64, key string) bool { return says("did: add %d to %q", by, key) || says("did: put %q", key) }
-	isRepeat := a.If == nil && says("FINAL: it did nothing itself, but repeats")
+	isRepeat := (a.If == nil || a.HasKey) && says("FINAL: it did nothing itself, but repeats")
 	isFinal := isRepeat || says("FINAL: it was committed")
 	if !isFinal || !says("committed at revision %d,", a.Rev) || !says(" of firm %s, at ", a.Firm) || !says("Servers ") {
 		return false

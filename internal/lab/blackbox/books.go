@@ -29,6 +29,7 @@ func judgeBooks(d *Dealings) []breach {
 	b.enter(d.Opening...)
 	b.replay()
 	b.checkStatements()
+	b.checkRepeats()
 	for _, a := range d.Attempts {
 		b.checkAnswer(a)
 	}
@@ -123,6 +124,9 @@ func (b *books) effects(a *Attempt, record Change) []Change {
 	if deletesNothing := a.Memo.Deleted && b.at(a.Memo.Key, rev).Deleted; a.Memo.Key != "" && !deletesNothing {
 		changes = append(changes, Change{a.Memo.Key, a.Memo.Value, rev, a.Memo.Deleted})
 	}
+	for _, slip := range numbered(slipPrefix, a.Slips) {
+		changes = append(changes, Change{Key: slip, Value: a.Mark, Rev: rev})
+	}
 	return changes
 }
 
@@ -176,6 +180,21 @@ func (b *books) checkAnswer(a *Attempt) {
 		b.breach(serializable, "%v, where its comparisons %v held", a, a.If)
 	case a.Outcome == short && record.Value == a.Mark:
 		b.breach(paidOnce, "%v, and yet the payment's record is %v", a, record)
+	case a.Outcome == short && (b.at(a.From, a.Rev).balance()-a.Amount >= a.Floor || !b.holds(a, a.Rev)):
+		b.breach(floorsHold, "%v, where it had %v, a floor of %d and the comparisons %v", a, b.at(a.From, a.Rev), a.Floor, a.If)
+	}
+}
+
+// checkRepeats wants one answer for all copies with an idempotency key, which are those that share a mark.
+func (b *books) checkRepeats() {
+	first := map[string]*Attempt{}
+	for _, a := range b.Attempts {
+		if !a.answered() || a.If != nil && !a.HasKey {
+			continue
+		}
+		if first[a.Mark] = cmp.Or(first[a.Mark], a); first[a.Mark].Outcome != a.Outcome || first[a.Mark].Rev != a.Rev {
+			b.breach(paidOnce, "%v, and its repeat %v", first[a.Mark], a)
+		}
 	}
 }
 

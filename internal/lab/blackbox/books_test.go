@@ -64,6 +64,16 @@ func TestJudgeOfBooksFindsWhatIsPlanted(t *testing.T) {
 		{"short with funds", floorsHold, func(d *Dealings) { d.Attempts[2].Amount = 40 }},
 		{"short by an earlier balance", floorsHold, func(d *Dealings) { d.Attempts[2].Span = Span{"f1", 20, 21} }},
 		{"short by a later balance", floorsHold, func(d *Dealings) { d.Attempts[2].Span = Span{"f1", 0, 1} }},
+		{"short at a revision with funds", floorsHold, func(d *Dealings) { d.Attempts[2].Rev = 31 }},
+		{"a repeat has another answer", paidOnce, func(d *Dealings) {
+			d.Attempts[2].HasKey = true
+			again := *d.Attempts[2]
+			again.Rev++
+			d.Attempts = append(d.Attempts, &again)
+		}},
+		{"slips are missing", snapshotTrue, func(d *Dealings) {
+			d.Attempts[0].Slips, d.Readings = 2, append(d.Readings, &Reading{Rev: 21, Prefix: slipPrefix})
+		}},
 		{"paid twice", paidOnce, func(d *Dealings) { d.Attempts[1].Outcome = wrote }},
 		{"a repeat hears short", paidOnce, func(d *Dealings) { d.Attempts[1].Outcome = short }},
 		{"refused and applied", outcomeTrue, func(d *Dealings) { d.Records[1].Value = "m8" }},

@@ -52,6 +52,8 @@ type Attempt struct {
 	If            []Change `json:",omitempty"` // the versions that it expects, with revision 0 for an absent key
 	ByValue       bool     `json:",omitempty"` // it compares their values, where they exist, and not their revisions
 	IsBlind       bool     `json:",omitempty"` // it reads nothing if a comparison fails
+	HasKey        bool     `json:",omitempty"` // it has an idempotency key beside its comparisons
+	Slips         int      `json:",omitempty"` // how many further keys it puts, with its mark
 
 	Outcome string
 	Rev     int64  `json:",omitempty"`
@@ -72,7 +74,7 @@ func (a *Attempt) keys() (keys []string) {
 			keys = append(keys, key)
 		}
 	}
-	return keys
+	return append(keys, numbered(slipPrefix, a.Slips)...)
 }
 
 func (a *Attempt) String() string {

@@ -93,6 +93,9 @@ func (a *Attempt) actions() []part {
 	if a.From != "" {
 		all = append(all, part{"add": a.From, "by": fmt.Sprint(-a.Amount), "floor": fmt.Sprint(a.Floor)}, part{"add": a.To, "by": fmt.Sprint(a.Amount)})
 	}
+	for _, slip := range numbered(slipPrefix, a.Slips) {
+		all = append(all, part{"put": slip, "value": a.Mark})
+	}
 	switch {
 	case a.Memo.Deleted:
 		all = append(all, part{"delete": a.Memo.Key})

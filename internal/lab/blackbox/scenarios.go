@@ -116,7 +116,7 @@ func scenarios(lies []behaviour) []scenario {
 			loads = append(loads, s)
 		}
 	}
-	return slices.Concat(loads, drawnStorms(), paymentScenarios(), all, rogueScenarios(lies), plots())
+	return slices.Concat(loads, drawnStorms(), paymentScenarios(), mixedScenarios(), all, rogueScenarios(lies), plots())
 }
 
 // forCI names the scenarios of -ci.

@@ -119,23 +119,27 @@ func TestOverlappingLocksKeepNobodyOut(t *testing.T) {
 		s := &wideScene{scene: plain}
 		s.openAccounts("10", debtor, creditor)
 		get := func(key string) reference.Action { return reference.Action{Op: reference.Get, Key: []byte(key)} }
-		s.expectToPass([]reference.Action{get(debtor), get(creditor)}, func(c *session.Session, done func(error)) {
+		pay := func(c *session.Session, done func(error)) {
 			c.StartTxn(paymentOfOne, 4*second, func(_ *session.TxnResult, err error) { done(err) })
-		})
-		s.expectToPass([]reference.Action{credit(debtor, 1), credit(creditor, 1)}, func(c *session.Session, done func(error)) {
+		}
+		reads := []reference.Action{get(debtor), get(creditor)}
+		s.expectToPass(reference.Txn{Actions: reads}, 0, pay)
+		s.expectToPass(reference.Txn{Actions: reads, AtOnce: true}, 1, pay)
+		s.expectToPass(reference.Txn{Actions: []reference.Action{credit(debtor, 1), credit(creditor, 1)}}, 0, func(c *session.Session, done func(error)) {
 			c.Start(session.Op{Kind: reference.Delete, Key: []byte(debtor), If: true, Expect: 1}, 4*second, func(_ *session.Result, err error) { done(err) })
 		})
 	})
 }
 
-// expectToPass has Bob make a call, while Alice keeps preparing some actions on shard 0 and finishes none.
-func (s *wideScene) expectToPass(actions []reference.Action, call func(*session.Session, func(error))) {
+// expectToPass has Bob make a call, while Alice keeps preparing copies of a patient transaction on one shard, and finishes none.
+func (s *wideScene) expectToPass(t reference.Txn, shard charter.Shard, call func(*session.Session, func(error))) {
 	s.Helper()
 	hasEnded := false
+	t.Patient = true
 	for round := 0; !hasEnded; round++ {
-		q, _ := s.signed(reference.Txn{Patient: true, Actions: actions}).Prepare(s.Charter(), 0, nil)
+		q, _ := s.signed(t).Prepare(s.Charter(), shard, nil)
 		for range 2 {
-			s.Send(alice, s.Charter().Home(0)[0], &frame.Requests{Calls: []frame.Call{{Request: q}}})
+			s.Send(alice, s.Charter().Home(shard)[0], &frame.Requests{Calls: []frame.Call{{Request: q, Shard: shard}}})
 			s.Wait(2 * moment)
 		}
 		if round == 100 {

@@ -25,6 +25,8 @@ type plant struct {
 	digit      int    // the last of the seeds that may notice it
 	scenario   string // or the test of package scenariotest that does
 	isPayments bool   // those seeds must make payments
+	isDeals    bool   // or deals
+	outside    string // a scenario of the check from outside that notices it too, if any
 	edits      []edit
 }
 
@@ -81,9 +83,7 @@ func TestPlantsFitTheSource(t *testing.T) { plantedSources(t) }
 // TestPlantedBugsAreNoticed shows that the oracle can still fail. It runs each plant's scenario, or else seeds until one breaks a promise.
 // It is off by default, as it takes minutes. Turn it on after a change to the simulator (journal/third-simulator.md).
 func TestPlantedBugsAreNoticed(t *testing.T) {
-	if os.Getenv("LEDGERWATCH_PLANTS") != "1" {
-		t.Skip("set LEDGERWATCH_PLANTS=1 to run it")
-	}
+	needPlants(t)
 	lab, scenarios := buildPlanted(t, "./cmd/ledgerwatch-lab", "build"), buildPlanted(t, "./internal/lab/scenariotest", "test", "-c", "-vet=off")
 	for _, p := range plants {
 		t.Run(p.name, func(t *testing.T) {
@@ -93,6 +93,38 @@ func TestPlantedBugsAreNoticed(t *testing.T) {
 				expectAttack(t, scenarios, p)
 			}
 		})
+	}
+}
+
+// TestPlantedBugsAreNoticedFromOutside is the same for the check from outside, on real processes. Timing differs from run to run, so it has three seeds.
+func TestPlantedBugsAreNoticedFromOutside(t *testing.T) {
+	needPlants(t)
+	bin := t.TempDir()
+	for _, pkg := range []string{"./cmd/ledgerwatch", "./cmd/ledgerwatch-lab", "./cmd/ledgerwatch-verify", "./internal/lab/blackbox"} {
+		if err := os.Rename(buildPlanted(t, pkg, "build"), filepath.Join(bin, filepath.Base(pkg))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, p := range slices.DeleteFunc(slices.Clone(plants), func(p plant) bool { return p.outside == "" }) {
+		t.Run(p.name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range 3 {
+				check := exec.CommandContext(t.Context(), filepath.Join(bin, "blackbox"), "-only", p.outside, "-seed", fmt.Sprint(seed), "-out", t.TempDir())
+				check.Env = append(os.Environ(), "LEDGERWATCH_PLANT="+p.name)
+				out, _ := check.Output() // its verdicts say more than its status
+				if _, breach, found := strings.Cut(string(out), "BROKEN"); found {
+					t.Logf("%.400s", breach)
+					return
+				}
+			}
+			t.Error("no seed noticed")
+		})
+	}
+}
+
+func needPlants(t *testing.T) {
+	if os.Getenv("LEDGERWATCH_PLANTS") != "1" {
+		t.Skip("set LEDGERWATCH_PLANTS=1 to run it")
 	}
 }
 
@@ -115,7 +147,8 @@ func expectAttack(t *testing.T, program string, p plant) {
 
 func expectNoticed(t *testing.T, program string, p plant) {
 	ctx, stop := context.WithCancel(t.Context())
-	lab := exec.CommandContext(ctx, program, "sim", "--seed", fmt.Sprint(p.digit), "--step", "10", "--seeds", "2000", "--parallel", "4", fmt.Sprint("--payments=", p.isPayments))
+	lab := exec.CommandContext(ctx, program, "sim", "--seed", fmt.Sprint(p.digit), "--step", "10", "--seeds", "2000", "--parallel", "4",
+		fmt.Sprint("--payments=", p.isPayments), fmt.Sprint("--deals=", p.isDeals), fmt.Sprint("--newest-rules=", p.isDeals))
 	lab.Env = append(os.Environ(), "LEDGERWATCH_PLANT="+p.name)
 	out, err := lab.StdoutPipe()
 	if err == nil {
@@ -131,7 +164,7 @@ func expectNoticed(t *testing.T, program string, p plant) {
 	for lines := bufio.NewScanner(out); lines.Scan(); {
 		// The seed must keep its promises without the plant, or it shows nothing.
 		var seed uint64
-		if _, err := fmt.Sscanf(lines.Text(), "seed %d BROKE", &seed); err == nil && sim.Run(seed, sim.Options{Payments: p.isPayments}).Broken == nil {
+		if _, err := fmt.Sscanf(lines.Text(), "seed %d BROKE", &seed); err == nil && sim.Run(seed, sim.Options{Payments: p.isPayments, Deals: p.isDeals, NewestRules: p.isDeals}).Broken == nil {
 			t.Logf("%.200s", lines.Text())
 			return
 		}

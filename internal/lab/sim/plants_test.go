@@ -25,6 +25,16 @@ func paying(rule string, edits ...edit) plant {
 	return plant{name: rule, digit: 1, isPayments: true, edits: edits}
 }
 
+// undoing takes out the mend of a bug, which seeds with deals must then meet.
+func undoing(bug string, digit int, edits ...edit) plant {
+	return plant{name: bug, digit: digit, isDeals: true, edits: edits}
+}
+
+func (p plant) alsoIn(outside string) plant {
+	p.outside = outside
+	return p
+}
+
 func aimed(rule, scenario string, edits ...edit) plant {
 	return plant{name: rule, scenario: scenario, edits: edits}
 }
@@ -68,10 +78,22 @@ var plants = []plant{
 	paying("locks", never("reference/prepare.go", "«!k.state.Mode.Admits(k.Mode)»")),
 	paying("reserve", always("reference/adds.go", "«worst+add.By >= floor»")),
 	paying("add-order", never("reference/adds.go", "(v.Revision); «i > 0»")),
-	paying("fresh-wait", always("internal/session/locks.go", "«p.Ahead == 0»")),
+	paying("fresh-wait", always("internal/session/locks.go", "«p.Ahead == 0»")).alsoIn("mixed-races"), // K6
 	paying("forget-peers", never("reference/forget.go", "«slices.ContainsFunc(k.shards, mayAsk)»")),
 	paying("resolve", never("internal/member/resolver.go", "«records.HasLocks()»")),
 	aimed("lobby", "TestNothingStarvesOnAnAccountThatIsNeverFree", never("internal/member/lobby.go", "«len(y.wanted) > 0»")),
+
+	// The mends of bugs in transactions.
+	undoing("W2005", 0, always("reference/adds.go", "«best+add.By <= ceiling»")).alsoIn("mixed-races"),
+	undoing("W2007", 1, never("internal/session/txn.go", `t.Writes() || «t.IdempotencyKey != ""»`)),
+	undoing("W2011", 1, never("reference/idempotency.go", "«m.terms.Member(client).Standing == charter.Active»")).alsoIn("mixed-races"),
+	undoing("W2012", 1, always("internal/comparing/memos.go", "«slices.ContainsFunc(slices.Collect(try.Keys), isLowest)»")).alsoIn("mixed-races"),
+	undoing("W1222", 1, before("internal/session/denials.go", "onlyCreates := ", "return ErrDenied")),
+	undoing("L2008", 0, never("reference/idempotency.go", "«h.clock.Sub(from) > longestStep»")).alsoIn("mixed-time"),
+	undoing("L2004", 9, always("reference/doubt.go", "«!isLost && !t.isInDoubt()»")),
+	aimed("H2001", "TestTheCostOfEndingATransactionGrowsLinearlyWithItsShards", always("internal/member/ending.go", "«len(e.parts) <= fewShards»")),
+	aimed("H2002", "TestAnUndecidedAddEndsThoughManyOlderOnesWaitForIt", before("internal/member/resolver.go", "r.endings = nil", "list = list[:min(len(list), lookedAtOnce)]")),
+	aimed("H2003", "TestLocksEndWhileNoMemberOfAShardIsAmongItsCandidates", before("internal/member/errands.go", "if further := candidates[", "return candidates")),
 
 	// Closing an epoch.
 	without("stop-vouching", 5,
