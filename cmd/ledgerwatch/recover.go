@@ -109,7 +109,7 @@ func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
 	rows := []string{"SHARD\tEPOCH\tSERVER\tSTATE\tERA\tRECORDS AS OF\tLEDGER GOES FURTHER"}
 	waits := ""
 	if r.Awaited != nil {
-		waits = fmt.Sprintf("These servers do not answer, and may have a last copy. Start them (an evicted one must be named as the survivor), or add them to --gone if they will never return: %s\n", strings.Join(r.Awaited, ","))
+		waits = fmt.Sprintf("These servers do not answer, and may have a last copy. Start them (nobody hears an evicted one: start its backup on another server of its firm, or name it as the survivor), or add them to --gone if they will never return: %s\n", strings.Join(r.Awaited, ","))
 	}
 	for _, h := range status.Stopped() {
 		if err := h.CheckGathered(c, gone...); err != nil {

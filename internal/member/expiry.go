@@ -2,10 +2,12 @@ package member
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/closing"
+	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -18,6 +20,10 @@ import (
 type denials struct {
 	at reference.Link
 	by map[charter.ID]bool
+
+	// Once nobody has that version, they are searched for older ones. unasked are those that have yet to deny what the search wants now.
+	search  *store.OrphanSearch
+	unasked []charter.ID
 }
 
 func (f *filler) fetchVersions() {
@@ -27,7 +33,11 @@ func (f *filler) fetchVersions() {
 		return
 	}
 	if at := c.NextMissing(); at != f.denied.at {
-		f.denied = denials{at, map[charter.ID]bool{}}
+		f.denied = denials{at: at, by: map[charter.ID]bool{}}
+	}
+	if f.denied.search != nil {
+		f.fetchOrphans()
+		return
 	}
 	from := f.source(false)
 	wasWhole := f.isWhole(from.Server)
@@ -36,8 +46,48 @@ func (f *filler) fetchVersions() {
 		if f.ended(err == nil); !errors.Is(err, store.ErrShort) || c.NextMissing() != f.denied.at {
 			return
 		}
-		if f.denied.by[from.Server] = wasWhole && f.isWhole(from.Server); f.isGone() && c.PassOver(m.Recovered()) {
-			f.denied, f.turn, f.misses = denials{}, 0, 0
+		if f.denied.by[from.Server] = wasWhole && f.isWhole(from.Server); f.isGone() {
+			if f.denied.search = c.SearchOrphans(m.Recovered()); f.denied.search == nil {
+				f.passOver()
+			}
+		}
+	})
+}
+
+func (f *filler) passOver() {
+	if f.denied.search = nil; f.m.copy.PassOver(f.m.Recovered()) {
+		f.denied, f.turn, f.misses = denials{}, 0, 0
+	}
+}
+
+// fetchOrphans asks each server that has denied a version for the older ones, until it has no more. A member or home server must answer.
+func (f *filler) fetchOrphans() {
+	m, d, search := f.m, &f.denied, f.denied.search
+	if len(d.unasked) == 0 || search.Want() == nil {
+		search.Advance()
+		d.unasked = slices.Sorted(maps.Keys(d.by))
+	}
+	want := search.Want()
+	if search.IsOver() {
+		f.passOver()
+	}
+	if want == nil {
+		return
+	}
+	union, id := m.srv.Checker.Charter(), d.unasked[0]
+	f.fetch.Records(fetch.Source{Server: id, Firm: union.Member(id).Firm, Wait: m.srv.Peers.Timeout() + bulkWait}, want, func(reply []byte) {
+		if m.copy.NextMissing() != d.at { // the copy has been deleted meanwhile
+			return
+		}
+		home := union.Home(m.shard)
+		mustAnswer := (m.epoch.Seats.Has(id) || slices.Contains(home[:], id)) && union.Member(id).Standing != charter.Evicted
+		switch hasAny, err := search.Take(reply); {
+		case hasAny: // the others may have what those name
+			d.unasked = append([]charter.ID{id}, slices.DeleteFunc(slices.Sorted(maps.Keys(d.by)), func(other charter.ID) bool { return other == id })...)
+		case err != nil && mustAnswer:
+			d.unasked, f.notBefore = append(d.unasked[1:], id), m.srv.Now()+retryLast
+		default:
+			d.unasked = d.unasked[1:]
 		}
 	})
 }

@@ -27,7 +27,7 @@ func (m *Member) lastServed() *epoch.Certified {
 // seatOfDisk returns the seat that this server had in an epoch, perhaps under an earlier key, or -1.
 func (m *Member) seatOfDisk(e *epoch.Certified) int {
 	return slices.IndexFunc(e.Seats[:], func(p chain.Process) bool {
-		return p.Server == m.srv.Self.Server || m.srv.Checker.Charter().Replaces(m.srv.Self.Server, p.Server)
+		return p.Server == m.srv.Self.Server || m.srv.Checker.Charter().Replaces(m.srv.Self.Server, p.Server) || m.srv.HasTakenOver(p.Server)
 	})
 }
 

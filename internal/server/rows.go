@@ -77,7 +77,7 @@ func openRows(d disk.Disk, checker *charter.Checker, self charter.ID) (*rows, er
 	return r, nil
 }
 
-// checkOwner lets a server have its own disk, or a backup that it made under an earlier key.
+// checkOwner lets a server have its own disk, or a backup of an earlier key or of another server that its firm has retired.
 // It does not take that key's own disk unasked, since the old process may yet have to hand over its seats.
 func (r *rows) checkOwner(row []byte, union *charter.Charter, self charter.ID) error {
 	in := wire.NewReader(row)
@@ -85,7 +85,7 @@ func (r *rows) checkOwner(row []byte, union *charter.Charter, self charter.ID) e
 	switch {
 	case of != nil && of != union:
 		return errors.New("this data directory belongs to a union that this one succeeds: run `ledgerwatch adopt` on it")
-	case of == nil || owner != self && !union.Replaces(self, owner):
+	case of == nil || owner != self && !union.Replaces(self, owner) && (len(r.newest) > 0 || !isRetiredBeside(union, owner, self)):
 		return errors.New("this data directory belongs to another server, or to another union: check --data, --key and --charter")
 	case owner != self && len(r.newest) > 0:
 		return errors.New("this data directory belongs to another server, which had this name under an earlier key: if that key is lost, run `ledgerwatch adopt` on it, and otherwise use an empty directory")
@@ -93,6 +93,11 @@ func (r *rows) checkOwner(row []byte, union *charter.Charter, self charter.ID) e
 		r.earlierKeys[owner] = true
 	}
 	return nil
+}
+
+func isRetiredBeside(union *charter.Charter, retired, self charter.ID) bool {
+	m := union.Member(retired)
+	return union.Is(retired, charter.Server) && m.Standing != charter.Active && m.Firm == union.Member(self).Firm
 }
 
 func newRows(d disk.Disk) *rows {

@@ -88,14 +88,17 @@ func (p *rescue) argument() (arg string, awaited []charter.ID) {
 	return arg, nil
 }
 
-// unheard returns the servers that have not said what they have, and are not gone. Any that was once a member may have the last copy.
+// unheard returns the servers that have not said what they have, and are not named as gone. Any that was once a member may have the last copy.
+// So may one that is evicted, unless a later key answers for it.
 func (p *rescue) unheard() (ids []charter.ID) {
 	for _, s := range p.status.Servers {
-		if (!s.Reachable || s.Starting) && !p.isGone(s.ID) {
+		m := p.charter.Member(s.ID)
+		hasHeir := m.Standing == charter.Evicted && p.charter.Replaces(p.charter.Named(m.Name).ID, s.ID)
+		if (!s.Reachable || s.Starting) && !slices.Contains(p.gone, s.ID) && !hasHeir {
 			ids = append(ids, s.ID)
 		}
 	}
-	return append(ids, p.silenced()...)
+	return append(ids, without(p.silenced(), ids)...)
 }
 
 // silenced returns the members that were evicted beside a `recover` which must be signed again, and are not named as gone now. They may be back unheard.

@@ -82,7 +82,8 @@ func (c *Copy) supply(out *reply, want []byte) (has bool) {
 	case wantRecords:
 		var w recordsWant
 		w.read(r)
-		if t, ok := c.rootAt(w.at.Index); r.Done() == nil && ok && t.checkpoint() == w.at {
+		needsNoRoot := w.at == reference.Checkpoint{} && len(w.paths) == 0
+		if t, ok := c.rootAt(w.at.Index); r.Done() == nil && (needsNoRoot || ok && t.checkpoint() == w.at) {
 			c.supplyNodes(out, t.ref, w.paths)
 			c.supplyRecords(out, w.links, make([]bool, len(w.links)))
 			return true

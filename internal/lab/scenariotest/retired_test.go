@@ -1,0 +1,72 @@
+package scenariotest
+
+import (
+	"slices"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
+)
+
+// L3144: the server has been retired with its key, and with seeds 22 and 23 evicted. Its firm's new one starts on its backup.
+func TestARetiredServersBackupPassesToAnotherOfItsFirm(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		backup := s.backUp(a)
+		s.amend(chartertest.AddServer("new", union.FirmName(union.Member(a).Firm)), charter.Change{Kind: charter.DrainServer, Name: union.Called(a)})
+		s.await("it has left", 30*second, func() bool { return !s.isSeated(a) })
+		if s.Wait(10 * second); s.seed%4 >= 2 {
+			s.amend(evict(a))
+		}
+		s.Kill(a)
+		s.wipe(servers[1:]...)
+		s.StartOn(s.Charter().Named("new").ID, backup)
+		if err := s.Failure(); err != nil {
+			s.Fatal(err)
+		}
+		s.Wait(10 * second)
+		s.recoverAsAdvised(a)
+		s.expect(bob, "k", "old")
+	}, 22, 23)
+}
+
+// H3145: the empty members have filled from the only backup, and keep being shown its receipt, between many sources that have none.
+func TestADiskThatGetsNoFurtherStaysShown(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		backup := s.backUp(a)
+		s.drain(a)
+		s.awaitWhole(new(s.Charter().Home(0))[:]...)
+		s.drain(servers[5:]...)
+		s.Wait(10 * second)
+		s.wipe(servers...)
+		s.Kill(servers[5:]...)
+		s.StartOn(a, backup)
+		s.Wait(30 * second)
+		s.status()
+		for range 120 {
+			if disks := s.status().Shards[0].Disks; slices.ContainsFunc(disks, func(d session.Disk) bool { return d.Unshown }) {
+				s.Fatalf("a disk is no longer shown: %+v", disks)
+			}
+		}
+	})
+}
+
+// L3320: it runs on the last backup, and nobody hears it.
+func TestNoLossIsAdvisedBeforeEvictedServersAreAccountedFor(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		backup := s.backUp(a)
+		s.Kill(a)
+		s.amend(evict(a))
+		s.Wait(10 * second)
+		s.wipe(servers[1:]...)
+		s.StartOn(a, backup)
+		s.Wait(10 * second)
+		if advice := s.advise(); advice.Amendment != "" || !slices.Equal(advice.Awaited, ids{a}) {
+			s.Errorf("the advice is %+v", advice)
+		}
+		if s.advise(a).Amendment == "" {
+			s.Error("nothing is advised, though it is named as gone")
+		}
+	})
+}
