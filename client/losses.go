@@ -1,6 +1,8 @@
 package client
 
 import (
+	"time"
+
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/reference"
@@ -15,14 +17,15 @@ type loss struct {
 }
 
 // lossesOf returns one for each recovery that names a base, unless that is a successor's which has every write. A survivor has them all too.
-func lossesOf(c *charter.Charter) map[charter.Shard][]*loss {
+// A recovery lapses by wall clocks, of which revisions may be ahead.
+func lossesOf(c *charter.Charter, ahead time.Duration) map[charter.Shard][]*loss {
 	losses := map[charter.Shard][]*loss{}
 	for shard := range charter.Shard(c.Shards()) {
 		for r := c.NewestRecovery(shard); r != nil; r = c.At(r.Era - 1).NewestRecovery(shard) {
 			then := c.At(r.Era)
 			origin, _ := then.Origin(shard)
 			if isWhole := origin.IsWhole && then.Founding().Version() == r.Era; r.Survivor == 0 && !isWhole {
-				dated, lapsed := reference.TimeOf(r.Time), reference.TimeOf(r.Time.Add(closing.RecoveryLapse))
+				dated, lapsed := reference.TimeOf(r.Time), reference.TimeOf(r.Time.Add(closing.RecoveryLapse+ahead))
 				losses[shard] = append(losses[shard], &loss{base: r.BaseIndex, dated: uint64(dated), firstNew: uint64(lapsed)})
 			}
 		}

@@ -42,7 +42,7 @@ func TestOnlyALossyRecoveryPutsADeleteInDoubt(t *testing.T) {
 		"a restore":                     {chartertest.Amended(c, restore), []int{-5, 5}},
 		"a restore and then a survivor": {chartertest.Amended(chartertest.Amended(c, restore), survive), []int{-5, 5}},
 	} {
-		s := &TearSearch{losses: lossesOf(test.charter)}
+		s := &TearSearch{losses: lossesOf(test.charter, 0)}
 		for _, l := range s.losses[1] { // the drafter's clock was ten minutes slow
 			l.narrow(&reference.Version{Index: 90, Revision: at(-10)})
 			l.narrow(&reference.Version{Index: 91, Revision: at(10)})

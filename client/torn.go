@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -50,7 +51,7 @@ func (c *Client) Torn(ctx context.Context, after uint64) (*TearSearch, error) {
 		return nil, err
 	}
 	s := &TearSearch{After: min(max(after, through-min(through, uint64(c.Charter().Limits().History))), through), Through: through, Unchecked: map[charter.Shard]uint64{}}
-	s.losses = lossesOf(c.Charter())
+	s.losses = lossesOf(c.Charter(), max(0, time.Until(reference.Time(through).Wall())))
 	unseen := map[uint64]int{} // shards, by revision
 	err = c.eachPart(ctx, s, func(revision uint64, versions []*reference.Version) {
 		if unseen[revision] == 0 {

@@ -18,5 +18,7 @@ That version has [since been replaced](the-unions-time.md).
 
 **Left.** With 24 clocks spread over 80 ms, 1 of 1,658 such reads still missed a put, and 4 of 613 on crowded cores, by up to 1 ms. It had been 170 of 903.
 We believe that the cause is the varying delay of the middle clock's pings, which on one machine can exceed a write's. `TestRevisionsKeepTheirOrderThoughALeaderHearsAllClocksLate` is marked, and shows that late pings can do it.
+Such a leader sees just what it would if its own clock were fast. Others could wait for it, but a rogue would feign that lag, and so delay every write.
+It could add a round trip to its entries' times, but a direct read would then show a revision before that time had come. Neither was built.
 
 **Tests.** `TestAFewSlowServersMoveNoShardsTime`, `TestARestartedServerHasTheSameTimeAsTheOthers`, `TestWritesGoOnBesideASlowClockAndADeadFirm`.

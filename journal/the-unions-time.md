@@ -33,7 +33,7 @@ A shard goes by its earliest member only if one is of 13fd760d, or if its leader
 
 This made needless the members' middle clock, the carried time, a follower's check against outsiders' clocks ([H805](bug-h805-followers-that-cannot-close.md)), a closer's highest clock ([H606](bug-h606-clock-gone-back-at-a-restart.md)), and replacing a server for its wall clock.
 
-`TestWrongClocksGiveNoWrongAnswer` sets any clocks to anything, among restarts, dead servers and amendments, with 4, 5 and 8 firms. In our first try the agreed time never fell, and a server led as soon as it had started.
+`TestWrongClocksGiveNoWrongAnswer` sets any clocks to anything, among restarts, pauses, cuts, dead servers and amendments, with 4, 5 and 8 firms. In our first try the agreed time never fell, and a server led as soon as it had started.
 That reordered puts in 13 of 100 seeds, after most servers had restarted with slow clocks. Now it follows those who are heard, rule 3 covers a fall too, and a server first listens for up to 700 ms. None of 200 seeds then did.
 The simulator also found that a held receipt, given out in one shard's step, could touch another shard, which was then never stepped again. A server now steps it in the next round.
 

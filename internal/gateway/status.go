@@ -109,6 +109,9 @@ func (l *lookout) status(ctx context.Context) Status {
 	}
 	status.Warnings = append(status.Council.warnings(), handoverWarnings(c, polled)...)
 	status.Warnings = append(status.Warnings, clockWarnings(polled.Servers)...)
+	if ahead := polled.RevisionsAhead.Round(time.Minute); ahead > time.Minute {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("Revisions are %v ahead of the servers' clocks, and cannot go back. Disks keep ledgers and garbage that much longer: see that they have room.", ahead))
+	}
 	status.Warnings = append(status.Warnings, leaseWarnings(c, polled.Servers)...)
 	status.Warnings = append(status.Warnings, rulesWarnings(c, polled.Servers)...)
 	for _, d := range duties(c, polled, (*client.ShardStatus).Discardable) {

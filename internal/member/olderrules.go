@@ -91,7 +91,8 @@ func (m *Member) ReadableFrom() uint64 {
 	if r == nil || r.Survivor != 0 || union.At(r.Era).Rules() >= charter.FourthRules {
 		return m.Recovered()
 	}
-	latest := min(m.copy.Clock(), reference.TimeOf(r.Time.Add(closing.RecoveryLapse)))
+	ahead := max(0, m.copy.Clock().Sub(m.clock())) // it lapses by wall clocks
+	latest := min(m.copy.Clock(), reference.TimeOf(r.Time.Add(closing.RecoveryLapse+ahead)))
 	if m.eraSeenAt != 0 {
 		latest = min(latest, m.eraSeenAt)
 	}

@@ -19,6 +19,8 @@ type Status struct {
 	// Voting counts the councillors that can decide. With fewer than Quorum, no member of a shard can be replaced.
 	Voting, Quorum int
 	AuditLag       time.Duration // the worst of the servers'
+	// RevisionsAhead is how far the revisions that the client has lately seen are ahead of most servers' clocks.
+	RevisionsAhead time.Duration
 }
 
 // Stopped returns the shards that do not serve.
@@ -140,6 +142,9 @@ func (s *Session) Status(since time.Duration) Status {
 		status.Servers = append(status.Servers, one)
 	}
 	status.countSeats()
+	if usual := status.clock(); !usual.IsZero() && s.txns.clock.isKnown(s.host.Now()) {
+		status.RevisionsAhead = s.txns.clock.best.Wall().Sub(usual)
+	}
 	status.explainRestores(c)
 	return status
 }

@@ -17,7 +17,7 @@ import (
 	"quayside.example/ledgerwatch/reference/referencetest"
 )
 
-// K4, W2202, W3003, W3043, H2016, H3001, H3004, H3045, L3000 and L3044. Any clocks are set to anything, while servers stop and start, and amendments pass.
+// K4, W2202, W3003, W3043, H2016, H3001, H3004, H3045, L3000 and L3044. Any clocks are set to anything, while servers stop, start, pause and are cut off, and amendments pass.
 // Revisions must follow real time, a read at one must have the put before, a watch must have every put, and nothing may expire.
 // In the end payments go on and epochs stay, with the clocks as they are.
 func TestWrongClocksGiveNoWrongAnswer(t *testing.T) {
@@ -32,9 +32,7 @@ func TestWrongClocksGiveNoWrongAnswer(t *testing.T) {
 			s := newClockStorm(t, seed)
 			for range 10 {
 				s.upset()
-				for until := s.Wall().Add(time.Duration(s.rand.Int64N(int64(2 * second)))); s.Wall().Before(until); {
-					s.putAndRead()
-				}
+				s.putFor(2 * second)
 				if s.rand.IntN(12) == 0 {
 					s.Wait(22 * second)
 				}
@@ -89,7 +87,17 @@ func (s *clockStorm) restart(some ids) {
 func (s *clockStorm) tell(what ...any) { s.Log(s.Wall().Format("04:05.000"), what) }
 
 func (s *clockStorm) upset() {
-	switch some := s.some(); s.rand.IntN(8) {
+	switch some := s.some(); s.rand.IntN(10) {
+	case 4:
+		s.tell("pauses", some)
+		for _, id := range some {
+			s.Pause(id, 3*second)
+		}
+	case 5:
+		s.tell("a cut", some)
+		s.Cut(some, slices.DeleteFunc(slices.Clone(s.Charter().Servers()), func(id charter.ID) bool { return slices.Contains(some, id) }))
+		s.putFor(2 * second)
+		s.Heal()
 	case 0:
 		s.restart(some)
 	case 1:
@@ -115,6 +123,12 @@ func (s *clockStorm) upset() {
 		if s.rand.IntN(3) == 0 { // as a real server does
 			s.restart(some)
 		}
+	}
+}
+
+func (s *clockStorm) putFor(atMost time.Duration) {
+	for until := s.Wall().Add(time.Duration(s.rand.Int64N(int64(atMost)))); s.Wall().Before(until); {
+		s.putAndRead()
 	}
 }
 

@@ -1,6 +1,7 @@
 package scenariotest
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -127,4 +128,37 @@ func TestAUnionsFirstTransactionIsNotDatedBeforeItsTimeIsKnown(t *testing.T) {
 		}
 		s.End()
 	}
+}
+
+// H2016.
+func TestStatusShowsThatRevisionsHaveRunAhead(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.isBeyondPromise = true // the oracle judges by the true time
+		for _, ahead := range []time.Duration{0, 8 * time.Hour} {
+			s.leapTo(ahead)
+			s.leapTo(0)
+			s.put(alice, "k", "new")
+			if shown := s.status().RevisionsAhead; shown.Round(time.Minute) != ahead {
+				s.Errorf("revisions are %v ahead, and status shows %v", ahead, shown)
+			}
+		}
+	})
+}
+
+// W3181. Most clocks have once run ahead, so that a `recover` with the true time is hours before the writes that it loses.
+func TestARestoreHidesNothingWhileRevisionsAreAhead(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.isBeyondPromise = true // the oracle judges by the true time
+		s.leapTo(8 * time.Hour)
+		s.leapTo(0)
+		var cut uint64
+		s.loseAllSince(func() { cut = s.put(alice, "k", "lost") })
+		if again := s.put(alice, "k", "new"); again <= cut {
+			s.Error("a lost revision may come again")
+		}
+		if l, err := outcomeOf(s, s.Session(bob).Range, session.Range{Span: everything, Revision: cut}); !errors.Is(err, session.ErrCompacted) {
+			s.Errorf("a listing at the revision of the lost write gives %+v, %v", l, err)
+		}
+		s.expectListing(0, "k=new")
+	})
 }
