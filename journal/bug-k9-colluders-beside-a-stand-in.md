@@ -23,7 +23,7 @@ One that has caught up looks a read up among the key's versions, and remembers t
 
 **Cost.** Up to about 20 MB in a client and 8 MB in a server. One or two questions of about 50 bytes for each kept result, and one every 4 s for each shard that waits.
 
-**Limits.** A client that restarts forgets them. A get that wants no receipt checks only a sample of seals, so its lie may be unsigned.
+**Limits.** A client that restarts forgets them. A get that wants no receipt checks only a sample of seals, so its lie may be unsigned. An answer that names a ledger up to 1,024 entries ahead is judged only once the true one is as long, and holds up those behind it.
 If the third server has lost its disk, no honest server has the state before the lie. One that fills can refute a read, but only challenge it, and two honest servers that have lost their disks answer as the colluders would ([A400](../docs/threat-model.md#misconduct-with-no-proof)).
 
 **Tests.** `TestAServerThatCatchesUpProvesTheFalseRootOfTwoColluders`, `TestTwoColludersFalseAnswerBesideAStandInIsProven`, `TestTrueResultsBesideAStandInAreAskedAboutAndForgotten`, and on real processes `TestLongAServerThatReturnsExposesTwoColludersBesideAStandIn`, with `collude` and `collude-directly`.
