@@ -19,7 +19,8 @@ Together, at 150,000 calls a second on a shared machine, once each: the search f
 That was not enough at the peak, where 58 to 65% of the reads were then direct, and 0 to 3.5% of the calls refused.
 So while a member is slow to answer doubts, a key that causes one more is read by the ordered path for 200 ms. Other keys stay direct.
 
-**The limit.** On a machine that was overloaded anyway, the hand-ins still piled up after 35 s, in one run. Old doubts miss the cache of entries, and so cost more.
+**Old doubts.** On a machine that was overloaded anyway, the hand-ins still piled up after 35 s, in one run. An entry leaves the cache once a checkpoint is stored, so each older doubt read its whole entry from the disk, twice.
+A copy now remembers the hashes of the last ten seconds' entries with their clocks, which takes 40 bytes more for each. The test is `TestThePointOfARecentEntryCostsNoRead`.
 
 **Cost.** Two slow members can delay the proof of a lie by 10 s more.
 

@@ -63,6 +63,9 @@ func (c *Copy) PointAt(index uint64) (reference.Point, bool) {
 	case index == c.line[i].last.Index:
 		return c.line[i].last, true
 	}
+	if e := c.recent.at(index); e != nil && c.hasEntry(index) {
+		return e.Point, true
+	}
 	if hash, _, ok := c.entryHead(index); ok {
 		return reference.Point{Index: index, Hash: hash}, true
 	}

@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/reference"
@@ -24,7 +26,7 @@ func (c *Copy) VersionAfter(key []byte, index uint64, later reference.Link) *ref
 		later = v.replaces.Link()
 	}
 	after, _, _ := c.version(later)
-	for low, stride := c.fetchedClock, c.clocks.strideBackTo(index, later); after != nil && after.OfKey.Index > index && after.OfKey.Revision > low; {
+	for low, stride := c.fetchedClock, c.recent.strideBackTo(index, later); after != nil && after.OfKey.Index > index && after.OfKey.Revision > low; {
 		high := after.OfKey.Revision
 		stride = min(stride, (high-low)/2)
 		found := c.firstStored(key, max(low+1, high-stride), high)
@@ -67,25 +69,34 @@ func (c *Copy) seekByKey(key []byte, from, through uint64) (revision, slot uint6
 	return revision, slot
 }
 
-// recentClocks are the shard's clock after each of the last entries that a copy has run, oldest first. They only tell a search where to begin.
-type recentClocks struct {
-	after []reference.Time
-	last  uint64 // the newest one's entry
+// recentEntries are the last that a copy has run, oldest first. Witnesses are asked about those thousands of times in a second,
+// mostly after they have left the cache.
+type recentEntries []recentEntry
+
+type recentEntry struct {
+	reference.Point
+	clock reference.Time // after it
 }
 
-func (r *recentClocks) note(o *reference.Outcome) {
-	r.after, r.last = append(r.after, o.Clock), o.Point.Index
-	for len(r.after) > mostHolds || o.Clock.Sub(r.after[0]) > holdsFor {
-		r.after = r.after[1:]
+func (r *recentEntries) note(o *reference.Outcome) {
+	*r = append(*r, recentEntry{o.Point, o.Clock})
+	for len(*r) > mostHolds || o.Clock.Sub((*r)[0].clock) > holdsFor {
+		*r = (*r)[1:]
 	}
 }
 
+// at returns the one with an index, or nil.
+func (r recentEntries) at(index uint64) *recentEntry {
+	if i, found := slices.BinarySearchFunc(r, index, func(e recentEntry, index uint64) int { return cmp.Compare(e.Index, index) }); found {
+		return &r[i]
+	}
+	return nil
+}
+
 // strideBackTo returns about how long before a version an entry has run.
-func (r *recentClocks) strideBackTo(index uint64, from reference.Link) uint64 {
-	if back := r.last - index; index <= r.last && back < uint64(len(r.after)) {
-		if next := uint64(r.after[uint64(len(r.after))-1-back]) + 1; next < from.Revision {
-			return from.Revision - next
-		}
+func (r recentEntries) strideBackTo(index uint64, from reference.Link) uint64 {
+	if e := r.at(index); e != nil && uint64(e.clock)+1 < from.Revision {
+		return from.Revision - uint64(e.clock) - 1
 	}
 	return firstStride
 }

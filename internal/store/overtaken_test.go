@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -28,5 +29,31 @@ func TestAFalseFillThatIsGivenUpHidesNoLie(t *testing.T) {
 				t.Errorf("the search has stopped the copy, or the store: %v", p.honest.store.Err())
 			}
 		})
+	}
+}
+
+type countingDisk struct {
+	disk.Disk
+	gets int
+}
+
+func (d *countingDisk) Get(key []byte) ([]byte, error) {
+	d.gets++
+	return d.Disk.Get(key)
+}
+
+// H2881. Each doubt names an entry, which has left the cache if a checkpoint has been stored since.
+func TestThePointOfARecentEntryCostsNoRead(t *testing.T) {
+	u, d := newTruth(), &countingDisk{Disk: disk.NewMemory()}
+	u.put(0, 1, 1)
+	u.add(58 * time.Second)
+	doubted := u.point(u.last())
+	u.add(3 * time.Second)
+	u.add(time.Second)
+	s := u.serverOn(d, 1<<20).follow(u.last())
+	s.commit()
+	before := d.gets
+	if !s.Has(doubted) || d.gets != before {
+		t.Errorf("the entry is not found, or that took %d reads", d.gets-before)
 	}
 }

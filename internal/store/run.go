@@ -29,7 +29,7 @@ type running struct {
 	mostSettled uint64
 	stocks      stocks
 	holds       holds
-	clocks      recentClocks
+	recent      recentEntries
 
 	newNodes    map[uint64]*trie.Node      // of those segments, by place
 	newVersions map[wire.Hash]*version     // of those segments
@@ -171,7 +171,7 @@ func (c *Copy) noteChanges(row *entryRow, o *reference.Outcome) {
 		}
 	}
 	c.noteHolds(o)
-	c.clocks.note(o)
+	c.recent.note(o)
 	c.noteFinished(o.Finished)
 	c.open.garbage.bytes += uint64(row.Size())
 	for _, slot := range slots[:len(row.Requests)] {
@@ -202,7 +202,7 @@ func (c *Copy) undoAfter(index uint64) {
 		c.closed = slices.Delete(c.closed, last, last+1)
 	}
 	c.ran, c.machine, c.open = c.newestRoot().Point, nil, segment{}
-	c.settlings, c.mostSettled, c.stocks, c.holds, c.clocks = nil, 0, stocks{}, holds{}, recentClocks{}
+	c.settlings, c.mostSettled, c.stocks, c.holds, c.recent = nil, 0, stocks{}, holds{}, nil
 }
 
 func (c *Copy) forget(s *segment) {
