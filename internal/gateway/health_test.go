@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	health "google.golang.org/grpc/health/grpc_health_v1"
@@ -35,7 +36,7 @@ func TestARevokedGatewayIsNotHealthy(t *testing.T) {
 	d := door{t, open(t, u.config(t, "c5"))}
 	d.want(200, "PUT", "/v1/kv/k", "v")
 	u.Amend(charter.Change{Kind: charter.RevokeClient, Name: "c5"})
-	eventually(t, "the gateway has the amendment", func() bool { return d.send("GET", "/v1/kv/k", nil).code == 403 })
+	eventually(t, "the gateway has the amendment", func() bool { return strings.Contains(d.send("GET", "/v1/kv/k", nil).body, "revoked") })
 	d.want(503, "GET", "/healthz", "")
 	door{t, g}.want(200, "GET", "/healthz", "")
 }
