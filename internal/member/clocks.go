@@ -47,6 +47,13 @@ func (m *Member) mayLeapBy() time.Duration {
 	return union.Doubt + union.Announced.Sub(m.shardTime())
 }
 
+// awaitsTime reports whether a client's write must wait. It might get a lower revision than one before an outage.
+// Or, before rules 4, its memo or the version that it replaces might not last its term.
+func (m *Member) awaitsTime(q *reference.Request) bool {
+	isWrite := !q.IsRead() && (q.Step == nil || q.Step.Prepare && q.Step.Txn != nil)
+	return isWrite && (m.srv.Time().MayBeBehind || m.hasOlderRules() && (m.wouldBackdate(q) || m.hasOverdueTxn()))
+}
+
 // wouldBackdate reports whether a write must wait, since what it leaves would expire early if the shard's time leapt.
 // One that leaves a memo waits on any doubt, or if its client and a member say that it is later. Others wait only if all members share the doubt.
 func (m *Member) wouldBackdate(q *reference.Request) bool {

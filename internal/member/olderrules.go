@@ -13,12 +13,6 @@ import (
 
 func (m *Member) hasOlderRules() bool { return m.srv.Checker.Charter().Rules() < charter.FourthRules }
 
-// wouldExpireEarly reports whether a client's write must wait, since its memo, or the version that it replaces, might not last its term.
-func (m *Member) wouldExpireEarly(q *reference.Request) bool {
-	isWrite := !q.IsRead() && (q.Step == nil || q.Step.Prepare && q.Step.Txn != nil)
-	return m.hasOlderRules() && isWrite && (m.wouldBackdate(q) || m.hasOverdueTxn())
-}
-
 // hasOverdueTxn reports whether a transaction could commit later than fills allow for. They would stop at its version, and miss those that are written now.
 func (m *Member) hasOverdueTxn() bool {
 	if m.leader == nil {

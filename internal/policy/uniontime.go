@@ -22,7 +22,7 @@ const (
 // That time runs by the server's timer, and goes on after a restart from where it stood. So it needs no wall clock, and setting one back changes nothing.
 // A server *announces* a later time only if most firms' clocks have passed it, or more firms announce it than can be rogues.
 // It *agrees* to a time that so many announce, since all who hear them will soon have it too.
-// One that is not heard counts as early, so no absence or cut can take the time ahead.
+// One that is not heard counts as early, so no absence or cut can take the time ahead. After a restart, three firms' clocks can make up for a short outage.
 type UnionClock struct {
 	keepers      []timekeeper
 	half, rogues int // the weights of half of the firms, and of as many as may be rogues
@@ -31,6 +31,7 @@ type UnionClock struct {
 	at                time.Duration // when those were worked out
 	isBorneOut        bool
 	doubt             time.Duration
+	lacksMany         bool // more than the rogues' weight is not heard
 	isConfirmed       bool // most clocks have been heard not to be ahead
 	isNew             bool // the server had kept no time
 	listensUntil      time.Duration
@@ -102,6 +103,8 @@ type Reading struct {
 	Spread reference.Time
 	// Doubt is by how much the time may yet leap because the union was down: two firms' clocks are so far ahead, and no majority has gainsaid them.
 	Doubt time.Duration
+	// MayBeBehind says that there is such doubt, and that those who are not heard are enough to have agreed on a later time.
+	MayBeBehind bool
 }
 
 // Read takes the server's wall clock and timer. Call it several times a second.
@@ -109,16 +112,22 @@ func (u *UnionClock) Read(wall reference.Time, now time.Duration) Reading {
 	if now-u.at >= reckonEvery {
 		u.reckon(offsetOf(wall, now), now)
 	}
-	return Reading{u.announced.at(now), u.agreed.at(now), u.isBorneOut, now < u.listensUntil, slices.Min(u.recent[:]).at(now + negligibleStep), u.doubt}
+	return Reading{u.announced.at(now), u.agreed.at(now), u.isBorneOut, now < u.listensUntil, slices.Min(u.recent[:]).at(now + negligibleStep), u.doubt, u.doubt > usualSkew && u.lacksMany}
 }
 
 func (u *UnionClock) reckon(wall offset, now time.Duration) {
 	u.rank(wall, now, func(p *Peer) offset { return offsetOf(p.Clock(now), now) })
 	byClocks, byTwoFirms, mostAreAt := u.reachedBy(u.half), u.reachedBy(firmWeight), u.reachedBy(u.heard()-u.half-1)
 
+	u.lacksMany = 2*u.half-u.heard() > u.rogues
+	byThreeFirms := u.reachedBy((charter.Seats - 1) * firmWeight)
+	if u.isConfirmed || now < u.listensUntil || byThreeFirms > u.announced+offset(shortOutage) {
+		byThreeFirms = unheard
+	}
+
 	// What is announced comes back. So nothing is allowed here for a ping's lateness, or servers could drive each other on.
 	u.rank(u.announced, now, func(p *Peer) offset { return u.announcedBy(p, p.announced, now) })
-	borneOut := max(byClocks, u.reachedBy(u.rogues)-offset(leak))
+	borneOut := max(byClocks, byThreeFirms, u.reachedBy(u.rogues)-offset(leak))
 	u.announced, u.highest = max(u.announced, borneOut), max(u.highest, borneOut)
 	if byClocks == unheard || now-u.at > SpreadsWithin { // cut off or paused, it cannot tell what is borne out
 		u.highest, u.reviewedAt = u.announced, now

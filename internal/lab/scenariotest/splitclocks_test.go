@@ -162,3 +162,33 @@ func TestARestoreHidesNothingWhileRevisionsAreAhead(t *testing.T) {
 		s.expectListing(0, "k=new")
 	})
 }
+
+// W3300 and H3301. All clocks are true. One shard's servers go down first, and come back first. They serve unless that takes too great a leap.
+func TestServersThatAreBackFirstBackdateNoWrite(t *testing.T) {
+	t.Parallel()
+	for _, outage := range []time.Duration{0, 2 * time.Minute, time.Hour} {
+		t.Run(outage.String(), func(t *testing.T) {
+			playUnderRules(t, 2, func(s *wideScene) {
+				s.isBeyondPromise = true // the oracle judges by the true time
+				first, key := s.Charter().Home(0), s.key(0, 0)
+				s.put(alice, key, "old")
+				s.Kill(first[:]...)
+				s.Wait(15 * second)
+				earlier := s.put(alice, s.key(1, 0), "earlier")
+				s.Kill(servers...)
+				s.leapTo(outage)
+				s.Start(first[:]...)
+				if outage == time.Hour {
+					if _, err := s.try(alice, put(key, "early"), 8*second); err == nil {
+						s.Error("a put is answered")
+					}
+					s.expect(bob, key, "old")
+					s.Start(servers...)
+				}
+				if later := s.put(alice, key, "later"); later < earlier {
+					s.Error("the later put's revision is lower by", time.Duration(earlier-later))
+				}
+			})
+		})
+	}
+}
