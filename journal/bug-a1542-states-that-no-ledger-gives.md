@@ -1,6 +1,6 @@
 # A1542: six more false states convicted the server that filled from them
 
-> **Current.** Fixed, though the list may not be whole.
+> **Current.** Fixed. That the list is whole is tested and not proven, as the threat model says.
 
 Two colluders beside a stand-in can get a receipt for any state root, and an honest server then fills from it. Its vouches are safe, since the reference makes them and judges them.
 Its claims and its answers to direct reads come from indexes and a cache, which agree with the reference only if the state is one that some ledger gives. [A1225](bug-a1225-claim-on-a-false-root.md) mended one such assumption.
@@ -19,5 +19,7 @@ No result and no format has changed: `IsUnsound` is not under the root of the re
 
 **Not built.** A fill could check that the whole state hangs together, and refuse it otherwise. That would be a second statement of every rule in the reference, and a gap in it would frame a server just the same.
 Whoever adds a short cut to a claim or an answer should add a case to `internal/store/framing_test.go`.
+
+**Later searches** found no more, after [K11](bug-k11-claim-on-an-invented-ledger.md) had made claims answer for all old versions: 9,000 tries of `TestNoStateFramesOrFailsTheServerThatFillsFromIt`, and 4,000 of `TestNoTangleOfVersionsFramesTheServerThatFillsFromIt`, which fails at once without the vetting.
 
 **Tests.** `TestARecordUnderAnotherKeyFramesNobody`, `TestARecordThatIsSaidToBeReplacedFramesNobody`, `TestAWaitingAddToAnotherKeyFramesNobody`, `TestALockThatAWriteIgnoresFramesNobody`, `TestALockThatOutlivesItsTransactionFramesNobody` and `TestARecordThatNamesAnotherKeysNextVersionFramesNobody`.

@@ -1372,3 +1372,5 @@ Of two tests that were marked, L3002's now demands the refusal and one payment, 
 
 **Refusals under earlier rules, not yet judged.** The marked tests of W185, W2209 and L2320 demanded other results of those rules. Their successors in `olderrules_test.go` demand the refusal, and L2320's read the versions back.
 Under rules 3 `TestACommitThatIsHoursLateHidesNoChanges` shortens `history` after its puts, which would otherwise be refused.
+
+**Not yet judged.** `TestDeniedWritesLeaveNothingForEver` is no longer marked, runs under rules 4, and allows the two items that stay. `TestIdempotencyKeysLastTheirTimeAndThenLeaveNothing` counts the queue of sessions.
