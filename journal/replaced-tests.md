@@ -1041,7 +1041,7 @@ This section is current. The verdicts are by somebody who wrote neither the stor
 | The trace leaves out repeats | The old test was wrong: the failed run lists true copies. But the new one let any row pass as a repeat | A copy must match an earlier write, and have no revision |
 | `closing-fork` and `no-quorum-round` quarrel only while they lead | Both failed because the rogue never struck. The lies, the judge and its limits are unchanged. As strict | Kept |
 | The hoards test waits for the strike | Sound, and all 8 s now follow the strike. But it waited two minutes | 30 s, as for other rogues |
-| `endless-ledger` quarrels, and feigns no stop | The old rogue could miss its chance. **The new attack is narrower:** one neighbour's shards at a time. Servers peaked at 87 of 512 MiB in one run, so it says little of a bound for the whole server | Not restored |
+| `endless-ledger` quarrels, and feigns no stop | The old rogue could miss its chance. **The new attack is narrower:** one neighbour's shards at a time. Servers peaked at 87 of 512 MiB in one run, so it says little of a bound for the whole server | Not restored (K43). In two later runs it supplied entries in 24 and 27 shards, and servers peaked at 148 MiB. A rogue that also feigned a stop everywhere reached only 4 and 21 |
 | The judge `admitted` is gone | Stricter. Its only user, `invented-snapshot`, must now be convicted at every gateway in 5 s, where an admission at one in 30 s would do. A liar that signs nothing more (A400) is not played | Kept |
 | `twin-with-lazy-witness` | The verdict above stands, by a reading of the script. The proof is demanded before the eviction, and no rule unseats a liar without a second member | Kept |
 
