@@ -23,3 +23,10 @@ The judge is lenient here: it accepts a success that comes after its 10 s, and o
 - **L1800** left L1820. If the new era wrote such a key, its previous version expired by the abandoned ledger's clock: 256 of 600 did on one store. e0351e06 mends that, and reading it showed no fault.
 - **H1760** left H1821. A pause excuses only the shards that got a call in the half second before it. With 0.6 s of quiet first, the script of its test loses 701 calls of 5,500.
 - **A1740** showed no fault. But the halving now ends only if a key's revisions rise above `fetchedClock`. A copy that ran on from a false state under 05762c7a did not check that. This was not tried.
+
+## A stricter check (K40, K41)
+
+A success now counts only if it comes within its limit. `compacted` is accepted only of a revision that can be older than the window or a recovery. Six scenarios add payments and watches to rows 10, 32, 33, 38, 47 and 52.
+
+With that check, seed 3101 played 175 scenarios on 61efb061's programs, eight at a time on a crowded machine, in 1,962,893 calls. Every row that it judged held.
+It left out the nine scenarios of heavy load, which need cores of their own. On two crowded cores `surge` broke row 52, as the check's own calls expired before it could send them. It held once the check had other cores.

@@ -2,7 +2,7 @@
 
 > **Current.**
 
-At the peak, about 6% more of the servers' time, and 10 ms more at the median. At a light load, the first of the fixes cost nothing that we could measure. Each bug's entry has what its fix costs in availability.
+At the peak, about 4% more of the servers' time, some 5 ms more at the median, and less room for a host that withholds time. At a light load, the first of the fixes cost nothing that we could measure. Each bug's entry has what its fix costs in availability.
 
 We ran `ledgerwatch-lab bench --duration 10s` on 32 idle cores, three times at each commit in turns, with 8 servers and 64 shards. No call failed.
 
@@ -31,3 +31,17 @@ We ran this on 32 cores that had nothing else to do, three times at each commit 
 | `audit_ratio`, % | 0.9 to 1.0 | 2.1 to 2.8 |
 
 Profiles put much of that down to checking every direct answer: see [H2881](bug-h2881-doubts-refuse-calls-at-the-peak.md).
+
+A later comparison, by the same method, includes [the union's time](the-unions-time.md) and [the new rules for overload](overload-is-demand.md).
+
+| Measure | 13fd760d | b9fff5a4 |
+|---|--:|--:|
+| Time that the host withheld, % | 1.3, 1.2 and 0 | 3.5, 0.2 and 0 |
+| Failed calls, of 11.4 million | 0, 0 and 0 | 349,850, 0 and 0 |
+| Servers' time for a call, µs | 92 to 98 | 96 to 100 |
+| Writes' median, ms | 38, 27 and 21 | 55, 33 and 32 |
+| Reads that were direct, % | 99 or more | 71 to 84 |
+| `audit_ratio`, % | 0.8 to 1.2 | 2.1 to 3.3 |
+
+In the run that failed calls, the clients ran short of processor time, and took 3 GB against 1.1 otherwise.
+The first form of the rules for overload, at 723f9ceb, failed 260,161 and 96,061 calls on a quiet host, and was changed for that.
