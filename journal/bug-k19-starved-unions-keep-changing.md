@@ -6,6 +6,21 @@
 
 **How it shows.** On two cores, one union was still changing epochs two minutes after its firms had returned. Another did not serve after an overload.
 
-**Cause.** Not shown. It may be [H1501](bug-h1501-a-starved-union-stays-down.md).
+**What was tried.** `firms-down` with seed 3 now keeps every promise, also beside a second union on one core. These unions of eight servers had payments and a watch in their load, once each.
+Three firms were frozen for 12 s, one was cut off, all were killed and started, and all were flooded.
+
+| Shards | Cores | Calls a second | The last failure, after each cause had gone |
+|--:|--:|--:|---|
+| 64 | 1 | 300 | Within 15 s |
+| 500 | 2 | 2,000 | Within 11 s; no cut or flood was played |
+| 2,000 | 3 | 500 | Within 8 s |
+| 500 | 2 | 4,000 | 30 s or more. Those cores were full, and some calls failed with no fault |
+
+**It still shows** with 2,000 shards on one core, where 50 calls a second are answered within a second. Of the 1,500 calls from 30 s to a minute after that freeze, 143 to 364 failed in three runs, and a fourth did not end.
+After a restart of all, one union served in 17 s, and another not in 50 s.
+
+**Cause.** Idle shards nearly fill that core. Going home takes the rest, and honest members are then called silent or late.
+With only eight shards going home at once while queues are long, and turns that last four time-outs, 28 to 240 failed in four runs. That is within the noise, and was not kept.
+[One false ground](bug-h3241-a-stall-taken-for-an-old-charter.md) is mended.
 
 **Test.** None. It needs real processors to be scarce, which the simulated clock does not model, and no run of real processes fails every time on any machine.

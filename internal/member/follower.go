@@ -31,6 +31,7 @@ type follower struct {
 
 	time      reference.Time // the latest of any entry in this epoch
 	currentAt time.Duration  // when an entry last went by the newest charter
+	takenAt   time.Duration  // when any last came
 	forwarded []forwarded    // oldest first
 }
 
@@ -146,6 +147,7 @@ func (f *follower) take(o *offer) {
 	if e.NeedsSync() {
 		f.storedIn = m.srv.Batch()
 	}
+	f.takenAt = now
 	if f.time = max(f.time, e.Time); e.Time != 0 && e.Charter == m.srv.Checker.Charter().Version() {
 		f.currentAt = now
 	}

@@ -1,10 +1,12 @@
 package scenariotest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -74,5 +76,38 @@ func TestOneMembersLongQueueLengthensNoTimeout(t *testing.T) {
 			s.Fatal("it has kept its seat")
 		}
 		s.put(alice, "k", "new")
+	})
+}
+
+// H3241. The first receipt after a stall is of an old entry, and the next entry is a moment behind it.
+func TestAStallIsNotTakenForALeadersOldCharter(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		const stall = 12 * second
+		s.Kill(union.Councillors()...)
+		s.Wait(3 * second)
+		s.Pause(c, stall)
+		s.Wait(stall - 5*moment)
+		isAccused := false
+		s.Tamper(func(from, to charter.ID, f frame.Frame) frame.Frame {
+			statements, ok := f.(*frame.Statements)
+			if !ok {
+				return f
+			} else if from == a && to == b {
+				return &frame.Statements{Parcel: statements.Parcel}
+			}
+			encoded, _ := frame.Encode(statements)
+			decoded, err := frame.Decode(charter.NewChecker(s.Charter()), from, encoded)
+			if err != nil {
+				s.Fatal(err)
+			}
+			for _, said := range decoded.(*frame.Statements).Said {
+				report, ok := said.(*closing.Report)
+				isAccused = isAccused || ok && from == b && slices.Contains(report.Complains, a)
+			}
+			return f
+		})
+		if s.Wait(second); isAccused {
+			s.Error("a follower complains of its honest leader")
+		}
 	})
 }
