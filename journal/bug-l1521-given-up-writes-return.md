@@ -1,6 +1,6 @@
 # L1521: restoring a backup from before a lossy `recover` brings given-up writes back
 
-> **Current.** Partly fixed. No fix is possible once the older values have expired, and none was built for before then.
+> **Current.** Fixed for a `recover` within `retention`. No fix is possible once the older values have expired.
 
 **Found by** the project's own scenarios and simulator.
 
@@ -13,8 +13,9 @@ If no such disk is left, `charter disks` and `charter succeed` name the shards i
 So either all of them return, or the kept ones are lost with them. To lose nothing was chosen.
 `TestANewerBackupMayLackWhatARestoreHasKept` searches every row of such a backup, and finds no trace of a kept value that a given-up write has replaced.
 
-**What could be fixed.** A backup that was taken within `retention` of the earlier base still has a root below it, and the ledger from there. The marked `TestASecondRestoreGoesBackWithinItsBackupsLedger` demands a restore from that.
+**Within `retention`.** Such a backup still has a root below the earlier base, and the ledger from there. Its frozen copy now supplies just that to an empty member or home server, and the advice waits for it.
 Taking the copy itself back would undo stored checkpoints, which the store never does, and erase the last trace of acknowledged writes.
-So another server would have to fill from the frozen copy at that root. Frozen copies supply no records, and the advice would have to wait for it. That was not built.
 
-**Tests.** `TestASecondRestoreRevivesNothingThatItNeedNot` and `TestASecondRestoreKeepsWhatTheFirstKept`.
+**A successor** is proposed from descriptions, with no server running, and is signed before any disk could be rewound. It still begins at the backup's end, and says that writes may return. That is open.
+
+**Tests.** `TestASecondRestoreGoesBackWithinItsBackupsLedger`, `TestASecondRestoreRevivesNothingThatItNeedNot` and `TestASecondRestoreKeepsWhatTheFirstKept`.

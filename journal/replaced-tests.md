@@ -1374,3 +1374,4 @@ Of two tests that were marked, L3002's now demands the refusal and one payment, 
 Under rules 3 `TestACommitThatIsHoursLateHidesNoChanges` shortens `history` after its puts, which would otherwise be refused.
 
 **Not yet judged.** `TestDeniedWritesLeaveNothingForEver` is no longer marked, runs under rules 4, and allows the two items that stay. `TestIdempotencyKeysLastTheirTimeAndThenLeaveNothing` counts the queue of sessions.
+- Scenes that need given-up writes to return now take a backup whose older ledger has expired (`backUpLongAfter`), since a restore otherwise avoids that (L1521). No assertion changed.

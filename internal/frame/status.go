@@ -87,6 +87,9 @@ type SeatStatus struct {
 	SeeksBase bool `json:",omitempty"`
 	// HasEntries says that it has some ledger, and so would not begin an empty era.
 	HasEntries bool `json:",omitempty"`
+	// AtEraBase says that it could begin again where the firms began the present era, and GivesEraBase that it is frozen, and can supply an empty server with that.
+	AtEraBase    bool `json:",omitempty"`
+	GivesEraBase bool `json:",omitempty"`
 	// Stamp changes with the copy. Exhausted has the Stamp of each server that has answered this one in full, and has had nothing more for it.
 	Stamp     uint64                `json:",omitempty"`
 	Exhausted map[charter.ID]uint64 `json:",omitempty"`

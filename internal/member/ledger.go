@@ -115,9 +115,10 @@ func (m *Member) splice(entries []*reference.Entry) {
 // MaySupply reports whether a server may have what it wants. The records are secret from all but the shard's members, its home, and the first server that a `recover` names.
 // While two members lack them, a former member may have the ledger, to bring an old copy up to date. So may any candidate or draining server,
 // unless this member is full: the shard then needs no old copy, and the other two may only be cut off.
-// A frozen copy may be of a ledger that was given up, and would lead the asker astray. It gives only entries, which are named by their hashes.
+// A frozen copy may be of a ledger that was given up, and would lead the asker astray. It gives only entries, which are named by their hashes, and what leads to the era's base.
 func (m *Member) MaySupply(asker charter.ID, w *frame.Want) bool {
-	if m.state == Frozen && w.Need != frame.NeedEntries {
+	isForRewind := w.Need == frame.NeedNewest || w.Need == frame.NeedRecords
+	if m.state == Frozen && w.Need != frame.NeedEntries && (!isForRewind || m.rewound().Index == 0) {
 		return false
 	}
 	isNeeded := w.Need != frame.NeedRecords && m.standing.lacksRecords() && (!m.isFull() && m.mayHaveCopy(asker) || m.hasSat(asker, w.Bytes))
@@ -135,6 +136,10 @@ func (m *Member) Supply(asker charter.ID, w *frame.Want) *frame.Supply {
 		s.Stamp = m.stamp()
 	}
 	switch w.Need {
+	case frame.NeedNewest:
+		if m.state == Frozen {
+			s.Bytes = m.rewound().Proof
+		}
 	case frame.NeedVouch:
 		if v := m.vouchOf(0, w.To); v != nil {
 			s.Bytes = v.Append(nil)

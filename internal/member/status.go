@@ -34,6 +34,7 @@ func (m *Member) Describe(status *frame.Status, withRemains bool) {
 		seat.SeeksBase = m.isSeated() && !m.hasBase() && !seat.LacksBase
 		seat.Final, seat.HasEntries = m.copy.Final().Index, !m.copy.MayBeginAt(reference.Point{})
 		seat.Stamp, seat.Exhausted = m.stamp(), maps.Clone(m.filler.exhausted())
+		seat.AtEraBase, seat.GivesEraBase = m.copy.MayBeginAt(m.eraBase()), m.rewound().Index > 0
 		seat.Awaits = m.standing.awaited()
 		seat.HasReceipt = m.copy.HeldIndex() > 0 || len(held(m.copy, m.epoch)) > 0
 		if withRemains && hasRoomForRemains(status) && !isAdvancing {

@@ -41,9 +41,11 @@ type Disk struct {
 	// isStranded says that it is a member with its own disk, which nobody supplies with the epoch's base. So it cannot close the epoch.
 	isStranded bool
 	// hasAll says that it is a full member with its own disk, which needs nothing from others.
-	hasAll    bool
-	stamp     uint64 // see [frame.SeatStatus]
-	exhausted map[charter.ID]uint64
+	hasAll bool
+	// For the rest see [frame.SeatStatus].
+	isFilling, atEraBase, givesEraBase bool
+	stamp                              uint64
+	exhausted                          map[charter.ID]uint64
 }
 
 // A Survey is what is left of a shard in its newest epoch, by the word of the servers that answer.
@@ -80,6 +82,12 @@ func (v *Survey) Rank(c *charter.Checker, accounts []Account) {
 		}
 	}
 	slices.SortStableFunc(v.Disks, func(a, b Disk) int { return b.Base.Compare(a.Base) })
+	if best, r := v.Best(), c.Charter().Recovery(v.Shard, v.Era); r != nil && best.givesEraBase && best.Base.Era < v.Era { // an empty server is about to have a base that revives nothing
+		for i, d := range v.Disks {
+			follows := d.isFilling && !d.isFrozen() && (d.State == frame.SeatLost || !slices.Contains(v.Members[:], d.Server))
+			v.Disks[i].Unshown = d.Unshown || follows && d.Receipt.Index == 0 && (d.End == 0 || d.End == r.BaseIndex)
+		}
+	}
 }
 
 // open checks the signatures in an account.
@@ -87,7 +95,7 @@ func (v *Survey) open(c *charter.Checker, a Account) Disk {
 	seat, isMember := a.Seat, slices.Contains(v.Members[:], a.Server)
 	d := Disk{
 		Server: a.Server, State: seat.State, Full: seat.Full, Unshown: seat.HasReceipt, End: seat.End, HasEntries: seat.HasEntries, Awaits: seat.Awaits,
-		final: seat.Final, stamp: seat.Stamp, exhausted: seat.Exhausted,
+		final: seat.Final, stamp: seat.Stamp, exhausted: seat.Exhausted, isFilling: seat.Filling,
 	}
 	if shard, rank, err := OpenRank(c, seat.Receipt); err == nil && shard == v.Shard {
 		d.Receipt, d.Epoch, d.Unshown = rank, EpochOf(seat.Receipt).Epoch, false
@@ -99,6 +107,9 @@ func (v *Survey) open(c *charter.Checker, a Account) Disk {
 	d.Base, d.Unshown = d.Receipt, d.Unshown || seat.SeeksBase
 	if t, err := frame.OpenTrail(c, seat.Trail); err == nil && t.Epoch.Shard == v.Shard && t.Epoch.Era == d.Receipt.Era && t.From.Index > d.Base.Index {
 		d.Base.Point = t.From
+	}
+	if seat.Epoch == v.Epoch {
+		d.atEraBase, d.givesEraBase = seat.AtEraBase, seat.GivesEraBase
 	}
 	d.isStranded = isMember && seat.LacksBase && seat.State != frame.SeatLost
 	d.hasAll = isMember && seat.Full && seat.State != frame.SeatLost && !d.isStranded
@@ -117,7 +128,7 @@ func (v *Survey) startOfEra(c *charter.Charter, d Disk, tail []byte) (start Rank
 	start = Rank{Era: v.Era, Point: reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}}
 	t, err := ReadTail(tail)
 	isAdopted := v.Epoch == 0 && d.State != frame.SeatFrozen && d.Receipt.Index >= d.final && d.End == r.BaseIndex // which has erased its tail
-	return start, d.Receipt.Point == start.Point || d.Base.Point == start.Point || err == nil && t.Point() == start.Point || isAdopted
+	return start, d.atEraBase && d.Receipt.Index > 0 || d.Receipt.Point == start.Point || d.Base.Point == start.Point || err == nil && t.Point() == start.Point || isAdopted
 }
 
 // mayBeginAtTail reports whether the tail that a disk shows may be a base. It must be of the last epoch that has served, which is that of the disk's receipt.

@@ -34,7 +34,7 @@ func TestNoDiskIsAdoptedFromAShorterBranch(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
 		s.isBeyondPromise = true // the oracle knows of no write that returns
 		var longer *disk.Memory
-		s.loseAllSince(func() { longer = s.backUpAfter(60) })
+		s.loseAllSince(func() { longer = s.backUpLongAfter(60) })
 		s.expectWhole()
 		written := s.writeWithNoStoredReceipt()
 		late := s.backUpAfter(0)
@@ -103,7 +103,7 @@ func TestALateStandInDoesNotFillOverAShorterBranch(t *testing.T) {
 	play(t, sim.Setting{Retention: 2 * second}, func(s *scene) {
 		s.isBeyondPromise = true // the oracle knows of no write that returns
 		var longer *disk.Memory
-		s.loseAllSince(func() { longer = s.backUpAfter(60) })
+		s.loseAllSince(func() { longer = s.backUpLongAfter(60) })
 		s.expectWhole()
 		s.Kill(c)
 		written := s.writeWithNoStoredReceipt()
@@ -218,7 +218,7 @@ func TestWritesThatReturnAreNamedDespiteALateRecover(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
 		var newer *disk.Memory
 		late := s.recovery(union.Called(a))
-		s.loseAllSince(func() { newer = s.backUpAfter(5) })
+		s.loseAllSince(func() { newer = s.backUpLongAfter(5) })
 		s.amend(late)
 		s.wipe(servers...)
 		s.StartOn(c, newer)

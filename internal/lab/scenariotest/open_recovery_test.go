@@ -3,7 +3,6 @@ package scenariotest
 import (
 	"testing"
 
-	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
@@ -30,22 +29,6 @@ func TestACopyThatHasMissedTwoRecoversCatchesUp(t *testing.T) {
 		s.StartOn(a, stale)
 		if s.Wait(60 * second); len(s.status().Shards[0].Frozen) > 0 {
 			s.Fatal("a copy that is merely stale is frozen")
-		}
-	})
-}
-
-// The only backup that is left still has the ledger from the first restore's base on.
-func TestASecondRestoreGoesBackWithinItsBackupsLedger(t *testing.T) {
-	knownbug.Open(t, "L1521", "a write that was given up is back")
-	play(t, sim.Setting{}, func(s *scene) {
-		s.isBeyondPromise = true // the oracle knows of no write that returns
-		var newer *disk.Memory
-		s.loseAllSince(func() { newer = s.backUpAfter(5) })
-		s.wipe(servers...)
-		s.StartOn(c, newer)
-		s.Wait(10 * second)
-		if s.recoverAsAdvised(); len(s.must(bob, get("another")).Value) > 0 {
-			s.Fatal("a write that was given up is back")
 		}
 	})
 }

@@ -16,7 +16,7 @@ import (
 func (s *scene) restoreALongerBranch() {
 	s.isBeyondPromise = true // the oracle knows of no write that returns
 	var longer *disk.Memory
-	s.loseAllSince(func() { longer = s.backUpAfter(200) })
+	s.loseAllSince(func() { longer = s.backUpLongAfter(200) })
 	s.expectWhole()
 	s.put(alice, "k", "newest")
 	s.Wait(2 * second)

@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // backUpAfter returns a backup of c's that has receipts for so many more writes.
@@ -20,6 +21,27 @@ func (s *scene) backUpAfter(writes int) *disk.Memory {
 	}
 	s.Wait(3 * second)
 	return s.backUp(c)
+}
+
+// backUpLongAfter is like backUpAfter, but the ledger from before those writes has expired.
+func (s *scene) backUpLongAfter(writes int) *disk.Memory {
+	before := s.storedCopy(c).Head().Index
+	s.backUpAfter(writes)
+	for s.storedCopy(c).Final().Checkpoint.Index <= before+1 {
+		s.Wait(second)
+	}
+	s.Wait(2 * second)
+	return s.truncated(s.backUp(c))
+}
+
+func (s *scene) truncated(d *disk.Memory) *disk.Memory {
+	opened := s.openStore(d)
+	opened.Copy(0).Truncate(reference.EndOfTime)
+	opened.EndBatch()
+	if err := disk.CommitAndSync(d); err != nil {
+		s.Fatal(err)
+	}
+	return d
 }
 
 func (s *scene) advise(gone ...charter.ID) session.Advice {
@@ -36,7 +58,7 @@ func TestASecondRestoreKeepsWhatTheFirstKept(t *testing.T) {
 		s.put(alice, "k", "new")
 		s.Wait(2 * second)
 		var wednesday *disk.Memory
-		s.loseAllSince(func() { wednesday = s.backUpAfter(5) })
+		s.loseAllSince(func() { wednesday = s.backUpLongAfter(5) })
 		s.wipe(servers...)
 		s.StartOn(a, monday)
 		s.StartOn(c, wednesday)
@@ -83,7 +105,7 @@ func TestWritesThatReturnFromAShorterBranchAreNamed(t *testing.T) {
 			s.Wait(10 * second)
 		}
 		var longer *disk.Memory
-		s.loseAllSince(func() { longer = s.backUpAfter(60) })
+		s.loseAllSince(func() { longer = s.backUpLongAfter(60) })
 		s.expectWhole()
 		shorter := s.backUpAfter(1)
 		restoreFrom(longer)
@@ -317,4 +339,19 @@ func TestALateStandInKeepsWhatASurvivorHasLeftOut(t *testing.T) {
 			s.Errorf("writes are lost: %t; the copy is kept: %t, and shown as frozen: %t", isLost, isKept, isShown)
 		}
 	}, 22, 23)
+}
+
+// L1521: the only backup that is left still has the ledger from the first restore's base on.
+func TestASecondRestoreGoesBackWithinItsBackupsLedger(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		var newer *disk.Memory
+		s.loseAllSince(func() { newer = s.backUpAfter(5) })
+		s.wipe(servers...)
+		s.StartOn(c, newer)
+		s.Wait(10 * second)
+		if s.recoverAsAdvised(); len(s.must(bob, get("another")).Value) > 0 {
+			s.Fatal("a write that was given up is back")
+		}
+		s.expect(bob, "k", "old")
+	})
 }

@@ -141,7 +141,9 @@ func (q *sequence) crash() (members ids, disks map[charter.ID]*relic) {
 		if q.operate(); slices.ContainsFunc(full, func(id charter.ID) bool { return !q.isSeated(id) }) {
 			full = q.members()
 		}
-		if q.findsDisks { // L641: it stores no receipt of these
+		isOutsider := func(id charter.ID) bool { return !q.isSeated(id) && !slices.Contains(q.gone, id) }
+		outsiders := slices.DeleteFunc(slices.Clone(q.Charter().Candidates(0)), func(id charter.ID) bool { return !isOutsider(id) })
+		if q.findsDisks && len(outsiders) > 1 { // L641: it stores no receipt of these. One outsider will stand in, and another keep the trail
 			q.write(2)
 		}
 		q.Kill(full[0])
