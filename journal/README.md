@@ -438,6 +438,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l3144-a-retired-servers-backup.md](bug-l3144-a-retired-servers-backup.md): a retired server's backup was useless without its key.
 - [bug-h3145-a-disk-that-kept-hiding.md](bug-h3145-a-disk-that-kept-hiding.md): a disk kept turning "not shown", so no `recover` was advised.
 - [bug-l3320-an-evicted-servers-backup.md](bug-l3320-an-evicted-servers-backup.md): an empty shard was advised beside an evicted server's backup.
+- [bug-l3321-a-tail-set-aside.md](bug-l3321-a-tail-set-aside.md): a surviving stand-in cost a replaced member its last writes.
 - [bug-l3021-an-earlier-eras-backup-overrun.md](bug-l3021-an-earlier-eras-backup-overrun.md): a backup from before another `recover` held no restore up.
 - [bug-l3022-a-drained-servers-disk-overrun.md](bug-l3022-a-drained-servers-disk-overrun.md): a drained server's disk held no restore up.
 - [bug-l2961-a-restart-forgets-a-survivor.md](bug-l2961-a-restart-forgets-a-survivor.md): after a restart, a `recover` no longer waited for its survivor.

@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
@@ -53,6 +54,7 @@ func (t *tracker) tick(now time.Duration) {
 			t.asking.sent(now)
 			t.send(&frame.TrailAsk{Shard: m.shard, Epoch: number})
 		}
+		t.takeBack()
 	}
 }
 
@@ -79,12 +81,26 @@ func (t *tracker) send(f frame.Frame) {
 	}
 }
 
-// wanted returns the epoch after that of the copy's newest receipt, or 0 if there is none.
+// wanted returns the epoch after that of the newest receipt whose records the copy has, or 0 if there is none.
 func (t *tracker) wanted() uint64 {
-	if served := t.m.lastServed(); served != nil && served.Number < t.m.epoch.Number && t.m.copy.HeldIndex() > 0 {
-		return served.Number + 1
+	m, held := t.m, ranking.EpochOf(t.m.copy.Held().Proof)
+	if held.Epoch == 0 || held.Epoch >= m.epoch.Number || held.Era < m.srv.Checker.Charter().Founding().Version() {
+		return 0
 	}
-	return 0
+	return held.Epoch + 1
+}
+
+// takeBack puts the entries that the trail shows to be final on the ledger again, if a newer receipt has had them set aside.
+func (t *tracker) takeBack() {
+	after, to, hasGap := t.m.copy.Gap()
+	if t.found == nil || !hasGap || t.m.state == Frozen || t.found.Epoch.Era != eraOf(t.m.copy.Final()) {
+		return
+	}
+	for _, p := range slices.Backward(t.found.Points()) {
+		if p.Index <= to.Index && t.m.filler.takeBack(after, p) {
+			return
+		}
+	}
 }
 
 // mayYetFind reports whether an answer may still be on its way.

@@ -124,7 +124,7 @@ func (s *Status) explainRestores(c *charter.Charter) {
 		}
 		p := s.rescue(c, *h, nil)
 		if r := p.restore(); r != nil && p.holdingUp(r) != 0 {
-			h.Reason = fmt.Sprintf("amendment %d waits, since %s says that it has survived: evict it only to give its writes up. Otherwise %s", r.Era, c.Called(p.holdingUp(r)), h.Reason)
+			h.Reason = fmt.Sprintf("amendment %d waits, since %s says that it has survived: sign any newer `recover` that `ledgerwatch charter disks` prints, and evict it only to give its writes up. Otherwise %s", r.Era, c.Called(p.holdingUp(r)), h.Reason)
 			continue
 		}
 		r := p.awaitedRestore()

@@ -262,17 +262,21 @@ func TestNothingIsAdvisedWhileTwoStandInsCanFill(t *testing.T) {
 	play(t, sim.Setting{Retention: second}, func(s *scene) {
 		s.Wait(10 * second)
 		s.put(alice, "k", "new")
-		s.loseSurvivor()
-		s.Tamper(noBulk)
-		s.Start(b)
-		s.StartOn(a, s.backUp(a))
-		if early := s.adviceWithin(15 * second); early != nil {
-			s.Fatalf("status advises %v, though the records are only slow to come", early)
-		}
-		s.Tamper(nil)
-		s.awaitEra()
+		s.fillSlowlyAfterLosingTheSurvivor()
 		s.expect(bob, "k", "new")
 	})
+}
+
+func (s *scene) fillSlowlyAfterLosingTheSurvivor() {
+	s.loseSurvivor()
+	s.Tamper(noBulk)
+	s.Start(b)
+	s.StartOn(a, s.backUp(a))
+	if early := s.adviceWithin(15 * second); early != nil {
+		s.Fatalf("status advises %v, though the records are only slow to come", early)
+	}
+	s.Tamper(nil)
+	s.awaitEra()
 }
 
 func noBulk(_, _ charter.ID, f frame.Frame) frame.Frame {

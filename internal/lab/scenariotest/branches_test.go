@@ -147,16 +147,7 @@ func TestALateStandInFillsOnlyOverWhatWasKept(t *testing.T) {
 		before := s.Image(b)
 		written := s.writeWithNoStoredReceipt()
 		s.Wait(3 * second)
-		s.Kill(a, b, x)
-		if s.wipe(a, c); isLost {
-			s.feignIgnorance(b)
-			s.StartOn(b, before)
-		}
-		s.Start(b)
-		s.forget(alice)
-		s.amend(s.advice(x)[0]) // with no eviction
-		s.awaitEra()
-		s.overwrite("later", 30)
+		s.surviveWithoutTheStandIn(before, isLost)
 		s.amend(charter.Change{Kind: charter.DrainServer, Name: union.Called(c)})
 		s.forget(a) // so that the next base is beyond the stand-in's end
 		s.overwrite("later", 3)

@@ -13,15 +13,7 @@ func TestNothingIsAdvisedIfAnErasBaseIsTheLastReceiptOfTheOneBefore(t *testing.T
 		s.Wait(10 * second)
 		passed := keep[*frame.Finals](s)
 		s.await("a receipt is passed on", 2*second, func() bool { return len(*passed) > 0 })
-		s.loseSurvivor()
-		s.Tamper(noBulk)
-		s.Start(b)
-		s.StartOn(a, s.backUp(a))
-		if early := s.adviceWithin(15 * second); early != nil {
-			s.Fatalf("status advises %v, though the records are only slow to come", early)
-		}
-		s.Tamper(nil)
-		s.awaitEra()
+		s.fillSlowlyAfterLosingTheSurvivor()
 		s.expect(bob, "k", "old")
 	})
 }

@@ -32,7 +32,9 @@ func TestStatusNeverSaysToDiscardTheLastRecords(t *testing.T) {
 	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
 		s.isBeyondPromise = true // the oracle knows of no write that returns
 		var newer []*disk.Memory
-		s.loseAllSince(func() { newer = []*disk.Memory{s.backUpLongAfter(5), s.truncated(s.backUp(b)), s.truncated(s.backUp(a))} })
+		s.loseAllSince(func() {
+			newer = []*disk.Memory{s.backUpLongAfter(5), s.truncated(s.backUp(b)), s.truncated(s.backUp(a))}
+		})
 		s.wipe(servers...)
 		for i, id := range (ids{c, b, a}) {
 			s.StartOn(id, newer[i])

@@ -132,16 +132,20 @@ func TestALeadersDiskUnderANewKeyKeepsItsLastWrites(t *testing.T) {
 	})
 }
 
-// The disk has vouched for a write that the restore gave up, and has no receipt of it.
+// returnTooLate starts a server on a disk that has vouched for a write which a restore gave up, and has no receipt of it.
+func (s *scene) returnTooLate(id charter.ID) {
+	var late *disk.Memory
+	s.put(alice, "k", "older")
+	s.loseAllSince(func() {
+		s.put(alice, "k", "lost")
+		late = s.Image(id)
+	})
+	s.StartOn(id, late)
+}
+
 func TestADiskThatComesTooLateKeepsItsTail(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
-		var late *disk.Memory
-		s.put(alice, "k", "older")
-		s.loseAllSince(func() {
-			s.put(alice, "k", "lost")
-			late = s.Image(a)
-		})
-		s.StartOn(a, late)
+		s.returnTooLate(a)
 		if s.Wait(20 * second); !slices.Equal(s.status().Shards[0].Frozen, ids{a}) {
 			s.Fatal("the last trace of an acknowledged write is given up with no word")
 		}
@@ -171,13 +175,7 @@ func TestAStandInsDiskUnderANewKeyKeepsItsLastWrites(t *testing.T) {
 // L2823: the restore has begun from a backup of this very server's.
 func TestTheFirstServersOwnDiskKeepsItsTailIfItComesTooLate(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
-		var late *disk.Memory
-		s.put(alice, "k", "older")
-		s.loseAllSince(func() {
-			s.put(alice, "k", "lost")
-			late = s.Image(b)
-		})
-		s.StartOn(b, late)
+		s.returnTooLate(b)
 		s.expectFrozen(b)
 	})
 }
@@ -308,6 +306,20 @@ func TestTheCouncilTakesTheEvictionsThatAreAdvised(t *testing.T) {
 	}
 }
 
+// surviveWithoutTheStandIn recovers the shard from b, which first goes back to an earlier disk if writes are to be lost.
+func (s *scene) surviveWithoutTheStandIn(before *disk.Memory, isLost bool) {
+	s.Kill(a, b, x)
+	if s.wipe(a, c); isLost {
+		s.feignIgnorance(b)
+		s.StartOn(b, before)
+	}
+	s.Start(b)
+	s.forget(alice)
+	s.amend(s.advice(x)[0]) // with no eviction
+	s.awaitEra()
+	s.overwrite("later", 30)
+}
+
 // L2244: the survivor hides that its disk has gone back, if it is a rogue. Otherwise nothing is lost, and nobody need be troubled.
 func TestALateStandInKeepsWhatASurvivorHasLeftOut(t *testing.T) {
 	play(t, sim.Setting{Rogue: b}, func(s *scene) {
@@ -319,16 +331,7 @@ func TestALateStandInKeepsWhatASurvivorHasLeftOut(t *testing.T) {
 		before := s.Image(b)
 		s.overwrite("k", 3)
 		s.Wait(2 * second)
-		s.Kill(a, b, x)
-		if s.wipe(a, c); isLost {
-			s.feignIgnorance(b)
-			s.StartOn(b, before)
-		}
-		s.Start(b)
-		s.forget(alice)
-		s.amend(s.advice(x)[0]) // with no eviction
-		s.awaitEra()
-		s.overwrite("later", 30)
+		s.surviveWithoutTheStandIn(before, isLost)
 		s.awaitHome()
 		s.Kill(a)
 		s.Start(a) // so that the next base is beyond the stand-in's end

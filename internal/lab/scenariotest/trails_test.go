@@ -1,6 +1,7 @@
 package scenariotest
 
 import (
+	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
@@ -69,4 +70,42 @@ func TestASuccessorKeepsTheTailOfAMemberThatWasReplaced(t *testing.T) {
 		s.found(successor, disks)
 		s.expect(bob, "k", "new")
 	}, 22, 23)
+}
+
+// L3321: a later stand-in's disk is left too. It has a newer receipt, and no ledger that leads there.
+func TestAStandInsReceiptCostsAReplacedMemberNoWrite(t *testing.T) {
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		replaced, _ := s.replaceAfterAWrite()
+		s.Kill(x)
+		s.overwrite("later", 1)
+		s.Kill(servers...)
+		s.wipe(slices.DeleteFunc(ids{a, b, c, x}, func(id charter.ID) bool { return id == replaced })...)
+		s.Start(servers...)
+		s.Wait(20 * second)
+		s.recoverAsAdvised()
+		s.expect(bob, "k", "new")
+	}, 22, 23)
+}
+
+// L3321: a newer backup shows its receipt, and is lost before it has supplied anything else.
+func TestAReceiptWithNoLedgerCostsABackupNoWrite(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.writeWithNoStoredReceipt()
+		older, newer := s.backUp(b), s.backUpAfter(5)
+		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+			if w, ok := f.(*frame.Want); ok && w.Need != frame.NeedNewest {
+				return nil
+			}
+			return f
+		})
+		s.wipe(a, b, c)
+		s.StartOn(b, older)
+		s.StartOn(c, newer)
+		s.Wait(5 * second)
+		s.wipe(c)
+		s.Tamper(nil)
+		s.Wait(10 * second)
+		s.recoverAsAdvised()
+		s.expect(bob, "k", "new")
+	})
 }
