@@ -416,7 +416,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2881-doubts-refuse-calls-at-the-peak.md](bug-h2881-doubts-refuse-calls-at-the-peak.md): a client waits for a member that is answering its doubts.
 - [bug-h2880-a-stopped-labs-port-is-taken.md](bug-h2880-a-stopped-labs-port-is-taken.md): labs take ports in turn.
 - [bug-h2252-an-unused-recover.md](bug-h2252-an-unused-recover.md): a published, unused `recover` stopped a shard whose members were back on their own disks.
-- [bug-h1283-rests-of-late-advice.md](bug-h1283-rests-of-late-advice.md): only sixteen reserves are tried, and former members catch up late (H461).
+- [bug-h1283-rests-of-late-advice.md](bug-h1283-rests-of-late-advice.md): only sixteen reserves were tried, and former members caught up late (H461).
 - [bug-h1201-an-empty-base-that-never-begins.md](bug-h1201-an-empty-base-that-never-begins.md): the commands took an empty base whose first server held a ledger.
 - [bug-h462-stale-copies-still-freeze.md](bug-h462-stale-copies-still-freeze.md): a merely stale copy freezes if it has missed two recoveries.
 - [bug-h2247-no-second-recover.md](bug-h2247-no-second-recover.md): if a server that a restore named failed, no second `recover` was advised or taken for an hour.
@@ -439,6 +439,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h3145-a-disk-that-kept-hiding.md](bug-h3145-a-disk-that-kept-hiding.md): a disk kept turning "not shown", so no `recover` was advised.
 - [bug-l3320-an-evicted-servers-backup.md](bug-l3320-an-evicted-servers-backup.md): an empty shard was advised beside an evicted server's backup.
 - [bug-l3321-a-tail-set-aside.md](bug-l3321-a-tail-set-aside.md): a surviving stand-in cost a replaced member its last writes.
+- [bug-l3322-succeed-refused-an-evicted-backup.md](bug-l3322-succeed-refused-an-evicted-backup.md): `charter succeed` refused an evicted server's backup.
+- [bug-w3160-a-false-warning-of-revival.md](bug-w3160-a-false-warning-of-revival.md): `charter disks` said that writes may return, though none had been given up.
+- [bug-l3161-a-late-recover-hid-a-restore.md](bug-l3161-a-late-recover-hid-a-restore.md): an unused `recover` let a late disk drop the last trace of a write.
 - [bug-l3021-an-earlier-eras-backup-overrun.md](bug-l3021-an-earlier-eras-backup-overrun.md): a backup from before another `recover` held no restore up.
 - [bug-l3022-a-drained-servers-disk-overrun.md](bug-l3022-a-drained-servers-disk-overrun.md): a drained server's disk held no restore up.
 - [bug-l2961-a-restart-forgets-a-survivor.md](bug-l2961-a-restart-forgets-a-survivor.md): after a restart, a `recover` no longer waited for its survivor.

@@ -10,8 +10,8 @@ The simulator shows this every time. That it caused the one real failure is infe
 
 **The fix.** A member counts a consent only if it is from the process whose pings it hears. To store consents would have changed the disk's format, and still seated a process that is gone.
 
-**Limit.** A successor that was already wished for when the server restarted can still seat it. That is open, and `TestASuccessorThatWasSignedSeatsNoServerWithoutRoom` is marked.
-Holding back a proposal once its consenting process is known to be gone was tried, and changed nothing: in that test it leaves 2 ms after the restart, before anyone can know.
-So only the server itself could give such a seat up. But closers keep their seats, so refusing would stop a shard whose other member has just failed, to save about 100 KiB. That was not built.
+**A successor that was already signed** when the server restarted still names it, since nobody can call a signature back. Holding the proposal back was tried, and changed nothing: it leaves 2 ms after the restart, before anyone can know.
+So the server gives that seat up itself. If it has no copy yet, and its disk or memory has no room, it fetches and says nothing, and the other two replace it.
+If one of those is silent, lost or exposed, it takes part all the same, or the shard would need a `recover` to save about 100 KiB.
 
-**Test.** `TestAConsentEndsWithTheProcessThatGaveIt`.
+**Tests.** `TestAConsentEndsWithTheProcessThatGaveIt` and `TestASeatThatWasSignedBeforeARestartTakesNoRoom`. Both fill the disk, as the simulator has no limit on memory.

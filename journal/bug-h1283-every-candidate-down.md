@@ -10,6 +10,6 @@ The council never demanded that a seat go to a candidate, so nothing else change
 
 **Rejected.** More candidates. Every server would ping more others all the time, and firms on different releases would disagree on who may see a ledger.
 
-**The limit.** Sixteen reserves are tried. One that runs but gives no consent is not passed over.
+At first [only sixteen were tried](bug-h1283-rests-of-late-advice.md).
 
 **Test.** `TestTwoMembersFindAThirdWhenAllCandidatesAreDown`.

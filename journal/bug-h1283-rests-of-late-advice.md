@@ -1,9 +1,12 @@
-# H1283: only sixteen reserves are tried, and former members catch up late (H461)
+# H1283: only sixteen reserves were tried, and former members caught up late (H461)
 
-> **Current.** Open. No mend has been tried yet.
+> **Current.** Fixed.
 
 **Found by** the project's own scenarios and simulator.
 
 **How it shows.** These are the rests that those bugs' entries name, with their causes. That of H1400 went with protocol 5.
 
-**Test.** No marked test has been written yet.
+**Fix.** Two members now try every server in turn. Each that is down can take a time-out, and is pinged from then on.
+H461's rest had gone already, when a silent member came to count as lacking the records.
+
+**Tests.** `TestTwoMembersTryEveryServer`, and `TestAFormerMemberCatchesUpThoughItHearsNoLostMember`, which passed before too.

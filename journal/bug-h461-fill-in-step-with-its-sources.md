@@ -9,4 +9,4 @@
 **The fix.** Each source is asked for both.
 
 **Tests.** `TestAFillAsksEverySourceForTheRecords`, which fails without the fix.
-Its first draft also cut the last holder off from the two lost members, and then stalled with the fix too: a former member brings its copy up to date only once it hears from two members that they lack the records. That limit stands.
+Its first draft also cut the last holder off from the two lost members, and then stalled with the fix too: a former member brings its copy up to date only once it hears from two members that they lack the records. That limit [is gone](bug-h1283-rests-of-late-advice.md).

@@ -13,6 +13,19 @@
 **Cost.** While four councillors of eight are away, such a pause stops a server as a restart does.
 
 **What remains.** A machine whose clocks show no gap, or one under 2 s, serves while the third member's lease lasts. All four then see what they would if the epoch had never closed and the council were down.
-To refuse there, each read would have to ask the council, or each replacement of a member would have to wait out a lease. It takes two faulty members, which is beyond P2.
+
+**Why no fix is possible.** Take two runs. In the first, the three members and the client are cut off at some moment, and nothing else happens. Promise 102 has them serve until their leases end.
+In the second, only the third member and the client are cut off at that moment. Promise 21 has the other two replace that member within 60 s, far less than the default lease, and they take a write. Both then go back to that moment, clocks included, and join the cut.
+From there each of the four has the same memory, disk and messages as in the first run, if the two were merely paused in that one. So they answer alike, and the read is stale.
+
+| Way out | What it takes |
+|---|---|
+| Each read asks the council | Promise 102, and a round trip for every read |
+| Each replacement waits out a lease | Promise 21: every failure stops its shards for ten minutes |
+| A lease of a second | Promise 102: any stall of the council stops every shard |
+| The third member asks the council after its peers have been silent | It narrows the gap to a time-out, but a rogue can have it replaced within one, and a paused pair then needs the council |
+| A counter that no snapshot takes back | Hardware that the design does not assume |
+
+It takes two faulty members, which is beyond P2.
 
 **Tests.** `TestAMachineThatIsResumedSecondsLaterGivesNoStaleRead` and `TestAMachineThatIsResumedUnawaresAfterALeaseGivesNoStaleRead`. `TestAResumedMachineGivesNoStaleRead`, whose gap is half a second, is marked as expected to fail.

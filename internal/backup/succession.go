@@ -51,19 +51,19 @@ func Propose(c *charter.Charter, changes []charter.Change, manifests []*Manifest
 	for _, m := range manifests {
 		if p.Needed[m] != nil && !m.hasServerIn(successor) {
 			return nil, fmt.Errorf("the successor needs the copy of %.64q, and would not listen to that server, which is evicted: "+
-				"drain it or rotate its key instead, or else leave that copy out", m.Server)
+				"add a server of its firm to start on that copy, or else leave the copy out", m.Server)
 		}
 	}
 	return p, nil
 }
 
-// hasServerIn reports whether a server that is not evicted could run on the copy. So it does if the manifest does not say whose that is.
+// hasServerIn reports whether a server that is not evicted could run on the copy, as any of its firm can once the owner is retired. So it does if the manifest does not say whose that is.
 func (m *Manifest) hasServerIn(c *charter.Charter) bool {
 	owner := m.Owner
 	if named := c.ServerCalled(m.Server); owner == 0 && named != nil {
 		owner = named.ID
 	}
 	return owner == 0 || slices.ContainsFunc(c.Servers(), func(id charter.ID) bool {
-		return (id == owner || c.Replaces(id, owner)) && c.Member(id).Standing != charter.Evicted
+		return c.Is(owner, charter.Server) && c.Member(id).Firm == c.Member(owner).Firm && c.Member(id).Standing != charter.Evicted
 	})
 }

@@ -25,7 +25,9 @@ func (m *Member) lackedBy(later *epoch.Epoch) (base reference.Point, isLacked bo
 		if r == nil || r.Epoch >= next || r.Epoch < m.epoch.Number { // its epoch is known to have ended otherwise
 			continue
 		}
-		base, next = reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}, r.Epoch
+		if base = (reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}); era == later.Era { // any other may have come too late
+			next = r.Epoch
+		}
 		if isLacked = m.copy.Ran().Index == 0; !hasReceiptBeyond(m.copy, base) {
 			isLacked = m.hasVouchedBeyond(base)
 		}

@@ -7,9 +7,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 )
 
-// mostReserves bounds the servers that are tried beyond a shard's candidates. Each is pinged from then on.
-const mostReserves = 16
-
 // callReserve gives a place to a server that is no candidate, while two members run and no candidate of a third firm will sit.
 func (s *standing) callReserve(now time.Duration) {
 	if len(s.complaints) == 0 && s.reserve == 0 {
@@ -22,7 +19,7 @@ func (s *standing) callReserve(now time.Duration) {
 }
 
 // chooseReserve returns 0 if none is needed. Both members go round the same servers, and stay with the first of which neither complains.
-// If they get out of step, the one in the earlier seat decides.
+// If they get out of step, the one in the earlier seat decides. Each that is tried is pinged from then on.
 func (s *standing) chooseReserve(now time.Duration) charter.ID {
 	var firms []charter.Firm
 	var asked []charter.ID
@@ -66,7 +63,7 @@ func (s *standing) chooseReserve(now time.Duration) charter.ID {
 	return 0
 }
 
-// reserves returns the first servers after the shard's home that have no place of their own, and are of none of some firms.
+// reserves returns the servers after the shard's home that have no place of their own, and are of none of some firms.
 // Those that are draining come last, the newest first.
 func (s *standing) reserves(taken []charter.Firm) (ids []charter.ID) {
 	union := s.m.srv.Checker.Charter()
@@ -75,7 +72,7 @@ func (s *standing) reserves(taken []charter.Firm) (ids []charter.ID) {
 	draining := slices.DeleteFunc(slices.Clone(union.Servers()), func(id charter.ID) bool { return !s.m.isDraining(id) })
 	slices.Reverse(draining)
 	for _, id := range slices.Concat(servers[first:], servers[:first], draining) {
-		if len(ids) < mostReserves && (id == s.reserve || s.placeOf(id) < 0) && !slices.Contains(taken, union.Member(id).Firm) {
+		if (id == s.reserve || s.placeOf(id) < 0) && !slices.Contains(taken, union.Member(id).Firm) {
 			ids = append(ids, id)
 		}
 	}

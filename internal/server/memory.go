@@ -61,6 +61,17 @@ func (s *shards) checkSeat(number charter.Shard) bool {
 	return seats < most
 }
 
+func (h host) IsOverfull() bool {
+	seats := 0
+	for _, sh := range h.n.shards.all {
+		if sh.ClaimsSeat() {
+			seats++
+		}
+	}
+	most := h.n.setup.MostSeats
+	return most > 0 && seats > most || h.n.setup.HasRoom != nil && !h.n.setup.HasRoom()
+}
+
 // SeatsNeeded counts the seats that a server has once all are at home, and half as many again for absent servers.
 // One of four firms leaves each of the others a third more.
 func SeatsNeeded(c *charter.Charter, server charter.ID) (seats int) {

@@ -52,7 +52,7 @@ func (s *Status) Advise(c *charter.Charter, gone ...charter.ID) (a Advice) {
 		parts[len(parts)-1] = append(parts[len(parts)-1], arg)
 		room, recovered[h.Shard] = room-len(arg)-bytesBesideArgument, true
 		evicted = append(evicted, without(p.toEvict(), evicted)...)
-		if best := p.best(); p.survivor() == 0 && best.Base.Era < h.Era && ranking.MayRevive(c, h.Shard, best.Base, best.Epoch) {
+		if best := p.best(); p.survivor() == 0 && best.Base.Era < h.Era && ranking.MayRevive(c.At(min(h.Era, c.Version())), h.Shard, best.Base, best.Epoch) {
 			a.Revived = append(a.Revived, h.Shard)
 		}
 	}

@@ -218,3 +218,33 @@ func TestWritesThatReturnAreNamedDespiteALateRecover(t *testing.T) {
 		}
 	})
 }
+
+// W3160: the empty `recover` has given nothing up, since its era never began.
+func TestNoWritesAreSaidToReturnFromARecoverThatWaits(t *testing.T) {
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		s.emptyBesideABackupOfAnEarlierEra()
+		if s.Wait(30 * second); s.advise(b, c).Amendment == "" || s.advise(b, c).Revived != nil {
+			s.Errorf("the advice is %+v", s.advise(b, c))
+		}
+	})
+}
+
+// L3161: a second `recover` of the restored epoch has come too late. A third era has begun when the disk returns.
+func TestALateRecoverHidesNoRestoreFromADiskThatReturns(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		var late *disk.Memory
+		unused := s.recovery(union.Called(a))
+		s.put(alice, "k", "older")
+		s.loseAllSince(func() {
+			s.put(alice, "k", "lost")
+			late = s.Image(a)
+		})
+		s.amend(unused)
+		s.expectWhole()
+		s.wipe(a, b)
+		s.recoverAsAdvised()
+		s.StartOn(a, late)
+		s.Wait(30 * second)
+		s.expectFrozen(a)
+	})
+}

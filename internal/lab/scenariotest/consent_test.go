@@ -26,3 +26,23 @@ func TestAConsentEndsWithTheProcessThatGaveIt(t *testing.T) {
 		s.put(alice, "k", "new")
 	})
 }
+
+// C1061: the members have signed a successor that seats x. Before the council has it, x restarts with no room.
+func TestASeatThatWasSignedBeforeARestartTakesNoRoom(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		held := s.holdProposals()
+		s.Kill(servers[4:]...)
+		s.Kill(c)
+		s.await("a successor is signed", 5*second, func() bool { return *held != nil })
+		s.FillDisk(x, 600*second)
+		s.forget(x)
+		s.Tamper(nil)
+		if s.Wait(10 * second); !s.storedCopy(x).IsEmpty() {
+			s.Error("x has begun a copy for which it has no room")
+		}
+		s.Start(y)
+		if s.put(alice, "k", "new"); s.isSeated(x) {
+			s.Error("x keeps a seat for which it has no room")
+		}
+	})
+}

@@ -3,6 +3,8 @@ package scenariotest
 import (
 	"testing"
 
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
@@ -29,6 +31,19 @@ func TestACopyThatHasMissedTwoRecoversCatchesUp(t *testing.T) {
 		s.StartOn(a, stale)
 		if s.Wait(60 * second); len(s.status().Shards[0].Frozen) > 0 {
 			s.Fatal("a copy that is merely stale is frozen")
+		}
+	})
+}
+
+// The only backup that is left still has the ledger from the restore's base on.
+func TestASuccessorGoesBackWithinItsBackupsLedger(t *testing.T) {
+	knownbug.Open(t, "L1521", "a write that was given up is back")
+	play(t, sim.Setting{}, func(s *scene) {
+		s.isBeyondPromise = true // the oracle knows of no write that returns
+		left := map[charter.ID]*disk.Memory{}
+		s.loseAllSince(func() { left[c] = s.backUpAfter(5) })
+		if s.found(s.successorAt(s.Charter(), s.successorsBase(left[c])), left); len(s.must(bob, get("another")).Value) > 0 {
+			s.Fatal("a write that was given up is back")
 		}
 	})
 }

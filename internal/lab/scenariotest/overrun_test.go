@@ -77,20 +77,24 @@ func TestAnOverrunMemberOfAShorterBranchIsFrozen(t *testing.T) {
 	})
 }
 
+func (s *scene) emptyBesideABackupOfAnEarlierEra() {
+	s.isBeyondPromise = true
+	s.put(alice, "k", "new")
+	s.Wait(2 * second)
+	backup := s.backUp(a)
+	s.wipe(b, c)
+	s.recoverAsAdvised()
+	s.expectWhole()
+	s.Kill(a, b, c)
+	s.wipe(servers[3:]...)
+	s.amend(s.emptying())
+	s.StartOn(a, backup)
+}
+
 // L3021.
 func TestNoEraBeginsEmptyBesideABackupOfAnEarlierEra(t *testing.T) {
 	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
-		s.isBeyondPromise = true
-		s.put(alice, "k", "new")
-		s.Wait(2 * second)
-		backup := s.backUp(a)
-		s.wipe(b, c)
-		s.recoverAsAdvised()
-		s.expectWhole()
-		s.Kill(a, b, c)
-		s.wipe(servers[3:]...)
-		s.amend(s.emptying())
-		s.StartOn(a, backup)
+		s.emptyBesideABackupOfAnEarlierEra()
 		s.expectEraToStay()
 	})
 }

@@ -58,3 +58,35 @@ func findAThird(t *testing.T, someHaveNoRoom bool) {
 		}
 	}
 }
+
+// H1283: of 42 servers only two members run, and the last in line of another firm.
+func TestTwoMembersTryEveryServer(t *testing.T) {
+	t.Parallel()
+	s := &scene{T: t, Stage: sim.NewStage(0, sim.Setting{Servers: 42}, sim.Options{})}
+	all, home, client := s.Charter(), s.Charter().Home(0), s.Charter().Clients()[0]
+	s.Wait(second)
+	s.put(client, "k", "old")
+	others := slices.DeleteFunc(slices.Clone(all.Servers()), func(id charter.ID) bool {
+		return all.Member(id).Firm == all.Member(home[0]).Firm || all.Member(id).Firm == all.Member(home[1]).Firm
+	})
+	s.Kill(others[:len(others)-1]...)
+	if _, err := s.try(client, get("k"), 40*second); err != nil || !s.isSeated(others[len(others)-1]) {
+		t.Errorf("a get gives %v in %+v", err, s.Epoch())
+	}
+	if breach := s.End(); breach != nil {
+		t.Error(breach)
+	}
+}
+
+// H461: it hears neither member that has lost its disk, and only the stand-in has the ledger since its own.
+func TestAFormerMemberCatchesUpThoughItHearsNoLostMember(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.loseAllButAStandIn()
+		s.wipe(a, b)
+		s.Cut(ids{c}, ids{a, b})
+		s.drain(c)
+		s.Start(c, x)
+		s.recoverAsAdvised()
+		s.expect(bob, "k", "new")
+	})
+}

@@ -6,6 +6,8 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/backup"
+	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 )
@@ -68,5 +70,18 @@ func TestNoLossIsAdvisedBeforeEvictedServersAreAccountedFor(t *testing.T) {
 		if s.advise(a).Amendment == "" {
 			s.Error("nothing is advised, though it is named as gone")
 		}
+	})
+}
+
+// L3322.
+func TestASuccessorBeginsFromAnEvictedServersBackup(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.isBeyondPromise = true // the oracle excuses no loss of a predecessor's entries
+		last := s.backUp(a)
+		s.Kill(a)
+		s.amend(chartertest.AddServer("new", union.FirmName(union.Member(a).Firm)), evict(a))
+		successor := (&sequence{scene: s}).propose(s.Charter(), []*backup.Manifest{s.manifest(last)})
+		s.found(successor, map[charter.ID]*disk.Memory{successor.Named("new").ID: last})
+		s.expect(bob, "k", "old")
 	})
 }

@@ -162,7 +162,7 @@ var plants = []plant{
 		edit{"epoch/vouch.go", "func (f *Final) Check(c *charter.Checker) error {«»", "if BUG { return f.Epoch.Check(c) }", ""}),
 	aimed("root-on-ledger", "TestARogueCannotFillAServerFromALostBranch",
 		always(filler, "«point == m.epoch.Base»"), never(filler, "«final.Epoch.Era != m.epoch.Era»"),
-		never("internal/member/ledger.go", "«m.state == Frozen»")),
+		never("internal/member/ledger.go", "«m.state == Frozen» && w.Need")),
 	aimed("full-truncates", "TestAnAbsentMemberAndItsStandInHaveEveryWriteBetweenThem",
 		before(filler, "f.tidyAt = now + tickEvery", "m.copy.Truncate(reference.TimeOf(m.srv.Wall().Add(-limits.Retention)))"),
 		before("internal/store/roots.go", "limit := min(c.stored.Index,", "if c.stored.Index == 0 && c.final.Index > c.top().after.Index { c.top().after = c.final.Point; c.touch() }")),
