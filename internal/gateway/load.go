@@ -100,6 +100,8 @@ func (g *Gateway) serveLoad(w http.ResponseWriter, r *http.Request) *Problem {
 		return send(w, "application/octet-stream", fates)
 	} else if problem.Outcome == Refused {
 		return Unknown.Because("some of the batch may have been written, but not all: %s", problem.Reason)
+	} else if problem.Outcome == Denied { // as by a quota
+		return Denied.Because("some of the batch may have been written, but one key was %s", problem.Reason)
 	}
 	return problem
 }

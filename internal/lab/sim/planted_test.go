@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -112,7 +113,7 @@ func TestPlantedBugsAreNoticedFromOutside(t *testing.T) {
 				check := exec.CommandContext(t.Context(), filepath.Join(bin, "blackbox"), "-only", p.outside, "-seed", fmt.Sprint(seed), "-out", t.TempDir())
 				check.Env = append(os.Environ(), "LEDGERWATCH_PLANT="+p.name)
 				out, _ := check.Output() // its verdicts say more than its status
-				if _, breach, found := strings.Cut(string(out), "BROKEN"); found {
+				if breach := wrongAnswer.Find(out); breach != nil {
 					t.Logf("%.400s", breach)
 					return
 				}
@@ -121,6 +122,9 @@ func TestPlantedBugsAreNoticedFromOutside(t *testing.T) {
 		})
 	}
 }
+
+// wrongAnswer matches a broken promise about payments, but for that on how soon locks end, which a full machine can break too.
+var wrongAnswer = regexp.MustCompile(`BROKEN (58|59|60|61|62) .*`)
 
 func needPlants(t *testing.T) {
 	if os.Getenv("LEDGERWATCH_PLANTS") != "1" {

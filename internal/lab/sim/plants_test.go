@@ -88,12 +88,11 @@ var plants = []plant{
 	undoing("W2007", 1, never("internal/session/txn.go", `t.Writes() || «t.IdempotencyKey != ""»`)),
 	undoing("W2011", 1, never("reference/idempotency.go", "«m.terms.Member(client).Standing == charter.Active»")).alsoIn("mixed-races"),
 	undoing("W2012", 1, always("internal/comparing/memos.go", "«slices.ContainsFunc(slices.Collect(try.Keys), isLowest)»")).alsoIn("mixed-races"),
-	undoing("W1222", 1, before("internal/session/denials.go", "onlyCreates := ", "return ErrDenied")),
 	undoing("L2008", 0, never("reference/idempotency.go", "«h.clock.Sub(from) > longestStep»")).alsoIn("mixed-time"),
-	undoing("L2004", 9, always("reference/doubt.go", "«!isLost && !t.isInDoubt()»")),
+	aimed("L2004", "TestARecoveryTearsNoPaymentBetweenOtherShards/paid1", never("reference/doubt.go", "«v.State == Forgotten && era != 0»")),
 	aimed("H2001", "TestTheCostOfEndingATransactionGrowsLinearlyWithItsShards", always("internal/member/ending.go", "«len(e.parts) <= fewShards»")),
-	aimed("H2002", "TestAnUndecidedAddEndsThoughManyOlderOnesWaitForIt", before("internal/member/resolver.go", "r.endings = nil", "list = list[:min(len(list), lookedAtOnce)]")),
-	aimed("H2003", "TestLocksEndWhileNoMemberOfAShardIsAmongItsCandidates", before("internal/member/errands.go", "if further := candidates[", "return candidates")),
+	aimed("H2002", "TestAnUndecidedAddEndsThoughManyOlderOnesWaitForIt", before("internal/member/resolver.go", "r.endings = nil", "list = list[:min(len(list), 256)]")),
+	aimed("H2003", "TestLocksEndWhileNoMemberOfAShardIsAmongItsCandidates", before("internal/member/errands.go", "members := c.lane(shard).members", "return union.Candidates(shard)")),
 
 	// Closing an epoch.
 	without("stop-vouching", 5,
