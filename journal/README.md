@@ -259,6 +259,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w3124-the-other-door.md](bug-w3124-the-other-door.md): a transaction of one write was no repeat at the other door.
 - [bug-w3221-found-by-deals.md](bug-w3221-found-by-deals.md): a repeat had an effect too many, and a lagging server called a step malformed.
 - [bug-h3223-first-transaction.md](bug-h3223-first-transaction.md): a union's first transaction could be left in doubt.
+- [deals.md](deals.md): how the simulator and the check from outside judge every kind of transaction.
 - [bug-w2702-repeats-that-read-the-past.md](bug-w2702-repeats-that-read-the-past.md): repeats of an etcd Txn that reads at a revision were answered wrongly.
 - [bug-c2622-large-gets-commit.md](bug-c2622-large-gets-commit.md): transactions that got too much were made, and took gigabytes.
 - [bug-h2620-quota-unseats-leaders.md](bug-h2620-quota-unseats-leaders.md): a firm at twice its quota unseated leaders, and could not delete.
@@ -472,6 +473,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h3220-overlapping-locks.md](bug-h3220-overlapping-locks.md): a reader could keep a shared lock for ever.
 - [bug-k23-one-firm-slows-others.md](bug-k23-one-firm-slows-others.md): open; one firm can slow others, with no proof.
 - [bug-k22-clocks-apart-refuse-transactions.md](bug-k22-clocks-apart-refuse-transactions.md): clocks that were apart had transactions refused.
+- [bug-h3340-after-tags-and-reservations.md](bug-h3340-after-tags-and-reservations.md): four stalls that the fixes of H2015 and H1502 caused or left. One is open.
 - [bug-h2015-tag-stalls-on-other-shard.md](bug-h2015-tag-stalls-on-other-shard.md): reading within a tag stopped when another shard did. Fixed under rules 4.
 - [bug-h2016-a-clock-in-the-future.md](bug-h2016-a-clock-in-the-future.md): a shard's clock in the future stopped transactions.
 - [bug-h2207-rights-of-one-branch.md](bug-h2207-rights-of-one-branch.md): the first try carries a forbidden action, to be denied.

@@ -14,7 +14,7 @@
 
 **A second fix.** An independent, model-run test of the core met 167 repeats that were "unknown", 58 of them after a `recover`. The error advised another repeat, which could not help.
 If a revision can no longer be read at, the client now follows the key's history, which is kept for 30 days. That settles keys that were absent or only deleted, and values that were replaced within the hour.
-A restore can cut versions out of a history. So after a `recover` it is trusted only if it has the transaction's own version, whose link names what that replaced. No test has a `recover` yet. In one run on real processes, repeats of a swap, a take and an add got their first answers after a restore.
+A restore can cut versions out of a history. So after a `recover` it is trusted only if it has the transaction's own version, whose link names what that replaced. `TestARepeatLearnsWhatItFoundAfterARecovery` has one. In one run on real processes, repeats of a swap, a take and an add got their first answers after a restore.
 An error that no repeat can mend no longer advises one. The cost is a walk through the key's later versions, within the call's time.
 The tests are `TestALateRepeatLearnsFromHistoriesWhatItFound` and `TestNoRepeatIsAdvisedForAValueThatHasExpired`.
 

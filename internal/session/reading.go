@@ -304,7 +304,7 @@ func (s *Session) Changes(c Cursor, timeout time.Duration, done func(*Batch, err
 		for _, shard := range m.shards {
 			settled = min(settled, s.shards[shard].reached)
 		}
-		if c.stride != 0 {
+		if settled = max(settled, c.reached); c.stride != 0 {
 			settled = min(settled, c.After+c.stride)
 		}
 		through := func(revision uint64) {

@@ -116,7 +116,10 @@ func (s *Session) life(isLong bool, left time.Duration) time.Duration {
 }
 
 // pauseAfterGivingWay returns how long a transaction waits before it tries again, after so many aborts. Its senior needs a few steps.
-func (s *Session) pauseAfterGivingWay(aborts int) time.Duration {
+func (s *Session) pauseAfterGivingWay(aborts int, isWide bool) time.Duration {
+	if isWide { // each of its attempts costs every shard two
+		return min(time.Duration(aborts*aborts)*s.latency, time.Second)
+	}
 	return min(time.Duration(aborts)*s.latency, lockedFor)
 }
 

@@ -157,3 +157,25 @@ func TestALockedKeyHoldsUpNoOtherWatchOfItsShard(t *testing.T) {
 		u.hasAll(free)
 	})
 }
+
+// H3341. The subscription has passed the revision from which the locked key's watchers resume, and many changes follow.
+func TestLockedWatchersThatAreBehindHoldUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const locked = "{desk}/cash"
+		u := newHinderedUnion(t, stalling(func(f client.Feed) bool { return f.From <= locked && locked < f.To }))
+		for i := range 64 {
+			u.resume(fmt.Sprintf("{%d}", i), 1)
+		}
+		u.write(nil, "{desk}/trades/1")
+		free := u.resume("{desk}/trades/", 1)
+		time.Sleep(time.Second)
+		for range 4 {
+			u.resume(locked, 1)
+		}
+		for range 200 {
+			u.write(nil, "{desk}/trades/1")
+		}
+		time.Sleep(30 * time.Second)
+		u.hasAll(free)
+	})
+}

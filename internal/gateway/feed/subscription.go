@@ -17,7 +17,7 @@ const (
 	// retryPause is the time after which a subscription that has failed begins again.
 	retryPause = time.Second
 	// If a shard's subscription stands still for stalledAfter, a key of only one watcher may be locked. Each then asks for itself, for aloneFor.
-	stalledAfter, aloneFor = 2 * time.Second, time.Second
+	stalledAfter, aloneFor = 2 * time.Second, 1500 * time.Millisecond
 )
 
 // A subscription follows the keys of some watchers.
@@ -26,6 +26,7 @@ type subscription struct {
 	name       topic
 	end        func()
 	catchingUp *semaphore.Weighted
+	retrying   *semaphore.Weighted // takes its place for those whose last try was in vain
 
 	watchers  map[*watcher]struct{}
 	asked     client.Feed // of the source
@@ -42,7 +43,7 @@ type subscription struct {
 func (h *Hub) subscribe(name topic, room int) *subscription {
 	ctx, end := context.WithCancel(h.ctx)
 	s := &subscription{
-		hub: h, name: name, end: end, catchingUp: semaphore.NewWeighted(maxCatchingUp),
+		hub: h, name: name, end: end, catchingUp: semaphore.NewWeighted(maxCatchingUp), retrying: semaphore.NewWeighted(maxCatchingUp),
 		watchers: map[*watcher]struct{}{}, restart: func() {}, room: room, changed: make(chan struct{}),
 	}
 	h.running.Go(func() {
@@ -154,16 +155,16 @@ func (s *subscription) moveTo(through uint64) {
 }
 
 // await returns the batch that has the revision after one. It returns nil if that is not kept and will not come, or if ctx ends.
-// It also gives up if the subscription is a shard's, and has stalled.
-func (s *subscription) await(ctx context.Context, after uint64) (b *batch, isStalled bool) {
+// It also gives up if the subscription is a shard's, and stands still for so long.
+func (s *subscription) await(ctx context.Context, after uint64, patience time.Duration) (b *batch, isStalled bool) {
 	for {
 		b, later := s.find(after)
 		if later == nil {
 			return b, false
 		}
 		var stalled <-chan time.Time
-		if s.name.isNarrow && s.name.span == (reference.Span{}) {
-			stalled = time.After(stalledAfter)
+		if s.isOfShard() {
+			stalled = time.After(patience)
 		}
 		select {
 		case <-later:
@@ -174,6 +175,8 @@ func (s *subscription) await(ctx context.Context, after uint64) (b *batch, isSta
 		}
 	}
 }
+
+func (s *subscription) isOfShard() bool { return s.name.isNarrow && s.name.span == reference.Span{} }
 
 // awaitPlace waits until it knows its revision, and returns that. It returns 0 if ctx ends.
 func (s *subscription) awaitPlace(ctx context.Context) uint64 {

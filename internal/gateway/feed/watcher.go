@@ -27,9 +27,11 @@ type Account interface {
 // A watcher is one caller's place in a feed.
 type watcher struct {
 	*subscription
-	feed    client.Feed // as it was asked for
-	through uint64      // the revision through which it has been given all
-	own     Cursor      // stands there too, or is nil
+	feed      client.Feed // as it was asked for
+	through   uint64      // the revision through which it has been given all
+	own       Cursor      // stands there too, or is nil
+	isAlone   bool        // its last batch came past a stalled subscription
+	vainTries int         // in a row, at catching up
 }
 
 // Watch gives a feed's batches to deliver, in order, until that fails or ctx ends, and returns why. No batch splits a revision.
@@ -89,11 +91,16 @@ func (w *watcher) next(ctx context.Context) (b *client.Batch, err error) {
 	rest := w.feed
 	rest.After = w.through
 	for b == nil {
-		switch kept, isStalled := w.await(ctx, w.through); {
+		patience := stalledAfter
+		if w.isAlone {
+			patience, w.isAlone = turnPause, false
+		}
+		switch kept, isStalled := w.await(ctx, w.through, patience); {
 		case ctx.Err() != nil:
 			err = ctx.Err()
 		case isStalled:
 			b, err = w.tryAlone(ctx, rest)
+			w.isAlone = b != nil
 		case kept != nil && kept.serves(rest):
 			b, w.own = kept.only(rest), nil
 		default:
@@ -134,7 +141,11 @@ func inTurn[T any](ctx context.Context, ask func() (T, error)) (T, error) {
 	}
 }
 
+// catchUp may return no batch where watchers of other keys share the places, since this one's may be locked. A slow batch gets more time at each try.
 func (w *watcher) catchUp(ctx context.Context, rest client.Feed) (*client.Batch, error) {
+	if w.isOfShard() {
+		return w.tryAlone(ctx, rest)
+	}
 	if err := w.catchingUp.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -144,14 +155,24 @@ func (w *watcher) catchUp(ctx context.Context, rest client.Feed) (*client.Batch,
 
 // tryAlone returns no batch if the watcher's own keys are held up too.
 func (w *watcher) tryAlone(ctx context.Context, rest client.Feed) (*client.Batch, error) {
-	if err := w.catchingUp.Acquire(ctx, 1); err != nil {
+	places := w.catchingUp
+	if w.vainTries > 0 {
+		places = w.retrying
+	}
+	if err := places.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer w.catchingUp.Release(1)
-	ctx, cancel := context.WithTimeout(ctx, aloneFor)
+	defer places.Release(1)
+	ctx, cancel := context.WithTimeout(ctx, aloneFor<<min(w.vainTries, 3))
 	defer cancel()
 	b, err := w.askSource(ctx, rest)
-	if ctx.Err() != nil || errors.Is(err, client.ErrRefused) {
+	switch deadline, _ := ctx.Deadline(); {
+	case b != nil:
+		w.vainTries = 0
+	case time.Until(deadline) < turnPause: // the source may give up just before
+		w.vainTries, err = w.vainTries+1, nil
+	case errors.Is(err, client.ErrOverloaded):
+		time.Sleep(turnPause)
 		err = nil
 	}
 	return b, err

@@ -89,3 +89,31 @@ func TestATagIsReadWhileAnotherShardIsStoppedUnderEarlierRules(t *testing.T) {
 		s.expectTrade("1")
 	})
 }
+
+// H3340.
+func TestAWatchOfATagCatchesUpFromAfar(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		after := s.put(alice, trade, "old")
+		s.Wait(20 * second)
+		s.put(alice, trade, "new")
+		s.SetLatency(4 * moment)
+		s.watchSpan(trades, after).expectWithin(second, trade+"=new")
+	})
+}
+
+// The second payment is committed, but its add to the payee waits behind the first one's.
+func TestATagIsReadThoughItsPaymentWaitsBehindAStalledOne(t *testing.T) {
+	knownbug.Open(t, "H3343", "the tag is not listed")
+	playOn(t, sim.Setting{Shards: 2, Rules: charter.FourthRules}, func(s *wideScene) {
+		own := s.Charter().ShardOf([]byte(cash))
+		payee, far := s.key(own, 0), s.key(1-own, 0)
+		s.openAccounts("10", cash, payee, far)
+		s.passes = func(_ charter.ID, step *reference.Step) bool { return step.Prepare }
+		s.begin(session.Txn{Then: []session.Action{addOf(payee), addOf(far)}})
+		s.die()
+		s.mustCommit(session.Txn{Then: []session.Action{addOf(payee), addOf(cash)}})
+		if _, err := outcomeOf(s.scene, s.Session(bob).Range, session.Range{Span: desk}); err != nil {
+			s.Error("the tag is not listed:", err)
+		}
+	})
+}
