@@ -482,6 +482,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-c3104-clients-use-up-the-files.md](bug-c3104-clients-use-up-the-files.md): one firm's clients could use up a councillor's files, and make it panic.
 - [bug-w3123-escaped-receipt.md](bug-w3123-escaped-receipt.md): a genuine receipt in JSON with escaped signs was called invalid.
 - [bug-h3102-denied-puts-fill-the-ledger.md](bug-h3102-denied-puts-fill-the-ledger.md): denied puts were stored whole for `retention`, whatever the quota.
+- [bug-h3303-a-leap-forgets-sessions.md](bug-h3303-a-leap-forgets-sessions.md): a leap of the clock had a live session forgotten.
 - [bug-h3141-switch-with-a-new-council.md](bug-h3141-switch-with-a-new-council.md): a switch of rules that also replaced every older councillor left no council.
 - [bug-h2062-payments-need-the-new-council.md](bug-h2062-payments-need-the-new-council.md): old certificates were retired before new ones existed. Partly fixed.
 - [bug-h2061-retired-certificates.md](bug-h2061-retired-certificates.md): a client takes the new certificate of an epoch that it knows.

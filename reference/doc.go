@@ -47,7 +47,7 @@
 //	0 the header    point clock charter hash[32] era link (first, next and oldest of the queue) [oldest proposal, and the same of kind 10 [leapt [opened [restored]]]]
 //	  the horizon   values versions since late earlier turned: from the fourth rules on, under the key that begins with the byte 1 (expiry.go)
 //	  reservations  rank id deadline firm keys, for each: from the fourth rules on, under the key that begins with the byte 2 (reservations.go)
-//	  the visits    first next 0: likewise, with the byte 3
+//	  the visits    first next leapt: likewise, with the byte 3
 //	1 a record      record [mode holders settled: if it is locked]
 //	2 a session     done next swept [latest: if it began under rules 4]
 //	3 a decision    seq fingerprint[8] decision [the rest of the digest[24]: from rules 4 on]

@@ -38,9 +38,24 @@ func (m *Machine) mayBeForgotten(q *Request) bool {
 // An invented root could have any numbers in these items, so none is malformed.
 func (m *Machine) visits() queue { return readQueue(wire.NewReader(m.state.get(visitsKey))) }
 
+// discountLeap keeps a step of the clock from counting as more than an hour of idleness. The queue's last number sums up the rest.
+func (m *Machine) discountLeap(from Time) {
+	excess := m.header.clock.Sub(from) - time.Hour
+	if m.terms.Rules() < charter.FourthRules || excess <= 0 {
+		return
+	}
+	if q := m.visits(); q.first != q.next {
+		q.oldest = min(q.oldest+Time(excess), m.header.clock)
+		m.state.set(visitsKey, q.append(nil))
+	}
+}
+
+// idleClock is the clock by which visits fall due.
+func (m *Machine) idleClock(q queue) Time { return m.header.clock - min(m.header.clock, q.oldest) }
+
 func (m *Machine) queueVisit(v visit) {
 	q := m.visits()
-	item := append(wire.AppendUint(nil, m.header.clock+Time(idleFor)), v.session[:]...)
+	item := append(wire.AppendUint(nil, m.idleClock(q)+Time(idleFor)), v.session[:]...)
 	m.state.set(kindVisit.numbered(q.next), wire.AppendUint(wire.AppendUint(wire.AppendUint(item, v.client), v.next), v.counts))
 	q.next++
 	m.state.set(visitsKey, q.append(nil))
@@ -57,7 +72,7 @@ func (m *Machine) visitSession() {
 	}
 	r := wire.NewReader(m.state.get(kindVisit.numbered(q.first)))
 	v := visit{Time(r.Uint()), kindSession.mark(r.Hash()), charter.ID(r.Uint32()), r.Uint(), r.Uint()}
-	if m.header.clock < v.due {
+	if m.idleClock(q) < v.due {
 		return
 	}
 	s := m.loadSession(session{key: v.session})

@@ -17,9 +17,13 @@ func signedAt(at reference.Time) func(*referencetest.Call) {
 	return func(c *referencetest.Call) { c.Time = at }
 }
 
-// idle lets time pass, and then has the shard tick so many times.
+// idle lets some hours pass one by one, and then has the shard tick so many times.
 func (r *rig) idle(d reference.Time, ticks int) {
-	for r.now += d; ticks > 0; ticks-- {
+	for ; d > 0; d -= hour {
+		r.now += hour
+		r.run()
+	}
+	for range ticks {
 		r.now++
 		r.run()
 	}
@@ -63,12 +67,12 @@ func TestIdleSessionsStopCountingAgainstTheQuota(t *testing.T) {
 	}
 }
 
-// K18. Processes of one client write by any clocks, while a leader orders their old writes again, and the shard's clock leaps.
+// K18. Processes of one client write by any clocks, while a leader orders their old writes again, and weeks pass.
 func TestNoWriteIsDecidedTwiceThoughSessionsAreForgotten(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := newRig(founded)
 		r.amend(setRules(charter.FourthRules))
-		r.idle(10*week, 1)
+		r.now += 10 * week
 		processes := []*referencetest.Client{referencetest.NewClient(founded, "c2", 0), referencetest.NewClient(founded, "c2", 1)}
 		var signed []referencetest.Call
 		first := map[int]string{}
@@ -97,4 +101,17 @@ func TestNoWriteIsDecidedTwiceThoughSessionsAreForgotten(t *testing.T) {
 			"wait": func(t *rapid.T) { r.idle(week, rapid.IntRange(0, 4).Draw(t, "ticks")) },
 		})
 	})
+}
+
+// H3303. The client's clock was an hour fast once. The servers' then leap, and its own is right.
+func TestALeapOfTheClockMakesNoSessionIdle(t *testing.T) {
+	r, process := newRig(founded), referencetest.NewClient(founded, "c2", 0)
+	r.amend(setRules(charter.FourthRules))
+	now := r.now
+	r.call(process.Put(keyOf("k"), "v", signedAt(now+hour)))
+	r.now += 3 * week
+	r.idle(0, 10)
+	if p := r.call(process.Put(keyOf("k"), "v", signedAt(now+second))); !p.Changed() {
+		t.Error("its next write is", p.Status)
+	}
 }

@@ -140,6 +140,7 @@ func (m *Machine) begin(e *Entry) error {
 			h.eraOpened = e.Time
 		}
 		m.noteLeap(before)
+		m.discountLeap(before)
 	}
 	h.point = e.Point()
 	m.values += e.valueBytes()

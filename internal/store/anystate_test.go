@@ -135,9 +135,6 @@ func (s *scheme) move(seed uint64) (hasRun bool) {
 		return s.run(referencetest.Call{Request: s.txns[i].Ask(s.Charter.Home(0)[0], 0, s.votes[i])})
 	}
 	s.Now += reference.Time(pick(s, time.Millisecond, time.Millisecond, time.Minute, time.Minute, history*3/4, 2*history, 25*time.Hour))
-	if s.Charter.Rules() >= charter.FourthRules && seed%8 == 0 {
-		s.Now += reference.Time(8 * 24 * time.Hour) // after which idle sessions are forgotten
-	}
 	return s.run()
 }
 
