@@ -22,6 +22,17 @@ So while a member is slow to answer doubts, a key that causes one more is read b
 **Old doubts.** On a machine that was overloaded anyway, the hand-ins still piled up after 35 s, in one run. An entry leaves the cache once a checkpoint is stored, so each older doubt read its whole entry from the disk, twice.
 A copy now remembers the hashes of the last ten seconds' entries with their clocks, which takes 40 bytes more for each. The test is `TestThePointOfARecentEntryCostsNoRead`.
 
+That alone did not do. With eight servers and 45,000 calls a second on six cores, a client's open doubts grew slowly to 16,000, until they were 8 s old. From second 41 they were handed in, and direct reads ended for the rest of the run.
+So they now have a window: no read is direct while one of its members has left a question open for 2 s. The test is `TestNoDoubtsAreMadeWhileAMembersQueueOfThemIsLong`.
+
+| Once each | Failed | Direct | Most waiting to be handed in, at one client |
+|---|--:|--:|--:|
+| Before, 65 s | 223,241 | 44% | 15,557 |
+| With that window, only for members that were answering, 80 s | 14,920 | 81% | 0 |
+| The same in an overload of 52,000, 65 s | 168,943 | 45% | 1,913 at second 61 |
+
+While thousands of hand-ins are kept, writing them all to the shelf each second is dear: 8% of the clients' time in the first run. That is unchanged.
+
 **Cost.** Two slow members can delay the proof of a lie by 10 s more.
 
 **Tests.** `TestNothingIsHandedInWhileAMemberWorksThroughItsDoubts` and `TestAKeyThatCausesDoubtsIsNotReadDirectlyWhileTheyGoUnanswered`. Where the search begins changes no result, and has no test of its own.

@@ -155,7 +155,7 @@ func (s *Session) mayAskMembers(r *directRead, now time.Duration) bool {
 		return false
 	}
 	for i := range e.Seats {
-		if p := s.peer(e.Seats[i].Server); p.down || now < p.reader.avoidedUntil || !s.hasRoomForAnswers(p, r.shard) {
+		if p := s.peer(e.Seats[i].Server); p.down || now < max(p.reader.avoidedUntil, p.reader.fullUntil) || !s.hasRoomForAnswers(p, r.shard) {
 			return false
 		}
 	}
@@ -416,6 +416,7 @@ type reader struct {
 	avoidedUntil, avoidedFor time.Duration
 	checkAt                  time.Duration // when one of its seals is next checked in any case
 	behindUntil              time.Duration // it has lately been slow to answer doubts
+	fullUntil                time.Duration // it has too many of those
 	doubtsPaidAt             time.Duration // see [Session.reviewEarlier]
 }
 

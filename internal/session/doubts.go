@@ -43,6 +43,17 @@ func (a *doubtsAsked) isOverdue(now time.Duration) bool {
 	return now-a.movedAt >= doubtsAnsweredIn || now-a.at >= doubtsQueuedFor
 }
 
+// noteOpen has fewer doubts made while a member has yet to answer a question, and none once that has waited long.
+// Otherwise the queue could grow until its doubts were overdue.
+func (r *reader) noteOpen(a *doubtsAsked, now time.Duration) {
+	if now-a.at > doubtRound {
+		r.behindUntil = now + doubtAfter
+	}
+	if now-a.at > longDoubtQueue {
+		r.fullUntil = now + 2*doubtRound
+	}
+}
+
 func (s *Session) openDoubt(v stray, judges []charter.ID, now time.Duration) {
 	if k := &s.doubts; k.count+len(k.young) < mostDoubts {
 		k.young = append(k.young, &doubt{v, judges, now + doubtAfter})
@@ -71,9 +82,7 @@ func (s *Session) tickDoubts(now time.Duration) {
 		return
 	}
 	for i := 0; i < len(k.asked); {
-		if now-k.asked[i].at > doubtRound {
-			s.peer(k.asked[i].of).reader.behindUntil = now + doubtAfter
-		}
+		s.peer(k.asked[i].of).reader.noteOpen(k.asked[i], now)
 		if k.asked[i].isOverdue(now) {
 			s.closeDoubts(i, nil, now)
 		} else {

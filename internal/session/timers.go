@@ -148,7 +148,10 @@ const doubtEvery, doubtsAtOnce, doubtsAnsweredIn = 500 * time.Millisecond, 64, 3
 // That time begins again whenever it answers an earlier question, up to doubtsQueuedFor in all.
 const doubtsQueuedFor = 8 * time.Second
 
-// They are asked once in each doubtRound, about the answers that are doubtAfter old.
+// While a question has waited longDoubtQueue, its member is asked for no direct read.
+const longDoubtQueue = 2 * time.Second
+
+// Members are asked once in each doubtRound, about the answers that are doubtAfter old.
 const doubtRound, doubtAfter = 250 * time.Millisecond, time.Second
 
 // A server is asked about results from beside a stand-in at most once in confirmRound. While none has run them, a shard asks about one each confirmAgain.

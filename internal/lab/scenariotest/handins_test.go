@@ -235,3 +235,55 @@ func TestNothingIsHandedInWhileAMemberWorksThroughItsDoubts(t *testing.T) {
 		}
 	})
 }
+
+// H2881. The members answer one question of two, in order.
+func TestNoDoubtsAreMadeWhileAMembersQueueOfThemIsLong(t *testing.T) {
+	play(t, sim.Setting{Rogue: b}, func(s *scene) {
+		s.Order(rogue.LieInLag)
+		writes := 0
+		isDirect := func() bool {
+			writes++
+			s.put(alice, "k", fmt.Sprint(writes))
+			return s.must(bob, get("k")).Direct
+		}
+		for range 150 { // which uses up the samples
+			isDirect()
+		}
+		held, isHolding, longest := map[charter.ID][]frame.Frame{}, true, 0
+		s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
+			if _, ok := f.(*frame.BorneOut); ok && isHolding {
+				held[from], longest = append(held[from], f), max(longest, len(held[from])+1)
+				return nil
+			}
+			return f
+		})
+		for range 30 {
+			for range 5 {
+				isDirect()
+				s.Wait(second / 10)
+			}
+			isHolding = false
+			for _, judge := range (ids{a, c}) {
+				if len(held[judge]) > 0 {
+					s.Send(judge, bob, held[judge][0])
+					held[judge] = held[judge][1:]
+				}
+			}
+			isHolding = true
+		}
+		s.Tamper(nil)
+		if longest < 2 || longest > 12 {
+			s.Errorf("a member had %d questions waiting", longest)
+		}
+		s.Wait(10 * second)
+		direct := 0
+		for range 20 {
+			if s.Wait(second / 4); isDirect() {
+				direct++
+			}
+		}
+		if s.Logf("%d of 20 later reads were direct", direct); direct < 15 {
+			s.Fail()
+		}
+	})
+}
