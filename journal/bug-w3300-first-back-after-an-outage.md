@@ -1,11 +1,11 @@
 # W3300 and H3301: servers that were back first served with the time of their crash
 
-> **Current.** W3300 is fixed. H3301 remains for long outages. 13fd760d has neither.
+> **Current.** W3300 and H3302 are fixed. H3301 remains for long outages. 13fd760d has none of them.
 
 **Found by** an independent, model-run test of [the union's time](the-unions-time.md).
 
 **How it showed.** All clocks were true. A shard's three servers crashed 30 s before the other five, and started first. Their puts got revisions 26 s below earlier ones, and a watch missed all 15 (W3300).
-Under rules 3, after 65 s, they refused every write (H3301).
+Under rules 3, after 65 s, they refused every write (H3301). If one had crashed two minutes before the others, no payment was made for as long (H3302).
 
 **Cause.** Only a majority of clocks could raise the time. Those three bore each other out in the one that they had kept.
 
@@ -19,4 +19,4 @@ Before rules 4, three fast clocks that start first can take ten minutes off memo
 
 **Limit.** If the clocks of those who are back first are behind their kept time, nothing shows them an outage, and writes can still be reordered.
 
-**Test.** `TestServersThatAreBackFirstBackdateNoWrite`.
+**Tests.** `TestThreeServersWithDifferentTimesMakeTransactions`, `TestServersThatAreBackFirstBackdateNoWrite`.

@@ -54,6 +54,7 @@ func (o offset) at(now time.Duration) reference.Time {
 
 type timekeeper struct {
 	peer   *Peer // nil for this server
+	firm   charter.Firm
 	weight int
 	shows  offset
 }
@@ -82,7 +83,7 @@ func (u *UnionClock) Follow(c *charter.Charter, self charter.ID, peers *Peers, n
 	firms := max(len(counts), charter.Seats+1)
 	u.keepers, u.half, u.rogues = nil, firms*firmWeight/2, (firms-1)/3*firmWeight
 	for _, id := range chosen {
-		k := timekeeper{weight: firmWeight / counts[c.Member(id).Firm]}
+		k := timekeeper{firm: c.Member(id).Firm, weight: firmWeight / counts[c.Member(id).Firm]}
 		if id != self {
 			k.peer = peers.Watch(id, now)
 		}
@@ -120,7 +121,7 @@ func (u *UnionClock) reckon(wall offset, now time.Duration) {
 	byClocks, byTwoFirms, mostAreAt := u.reachedBy(u.half), u.reachedBy(firmWeight), u.reachedBy(u.heard()-u.half-1)
 
 	u.lacksMany = 2*u.half-u.heard() > u.rogues
-	byThreeFirms := u.reachedBy((charter.Seats - 1) * firmWeight)
+	byThreeFirms := u.reachedInThreeFirms()
 	if u.isConfirmed || now < u.listensUntil || byThreeFirms > u.announced+offset(shortOutage) {
 		byThreeFirms = unheard
 	}
@@ -200,6 +201,20 @@ func (u *UnionClock) rank(own offset, now time.Duration, shows func(*Peer) offse
 func (u *UnionClock) reachedBy(weight int) offset {
 	for _, k := range u.keepers {
 		if weight -= k.weight; weight < 0 {
+			return k.shows
+		}
+	}
+	return unheard
+}
+
+// reachedInThreeFirms is like reachedBy, but any one timekeeper speaks for its firm.
+func (u *UnionClock) reachedInThreeFirms() offset {
+	firms := make([]charter.Firm, 0, charter.Seats)
+	for _, k := range u.keepers {
+		if !slices.Contains(firms, k.firm) {
+			firms = append(firms, k.firm)
+		}
+		if len(firms) == charter.Seats {
 			return k.shows
 		}
 	}

@@ -2,6 +2,7 @@ package scenariotest
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -191,4 +192,23 @@ func TestServersThatAreBackFirstBackdateNoWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// H3302. A shard's three servers are back alone, and one has kept an earlier time than the others. Each is only half of its firm.
+func TestThreeServersWithDifferentTimesMakeTransactions(t *testing.T) {
+	t.Parallel()
+	playOn(t, sim.Setting{Firms: 4, Servers: 8, Shards: 1, Rules: charter.FourthRules}, func(s *wideScene) {
+		home := s.Charter().Home(0)
+		s.Kill(s.Charter().Councillors()...) // so that it keeps its seat
+		s.Kill(home[1])
+		s.Wait(30 * second)
+		s.Kill(s.Charter().Servers()...)
+		s.Start(slices.Concat(home[:], s.Charter().Councillors())...)
+		s.Wait(5 * second)
+		isMade := false
+		s.Do(s.Charter().Clients()[0], func(c *session.Session) {
+			c.StartTxn(session.Txn{Then: []session.Action{{Kind: reference.Put, Key: []byte("paid")}}}, 5*second, func(_ *session.TxnResult, err error) { isMade = err == nil })
+		})
+		s.await("the transaction is made", 5*second, func() bool { return isMade })
+	})
 }
