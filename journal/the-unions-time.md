@@ -19,7 +19,7 @@ Our wrong guess was that the choice among clocks mattered. All had the same thre
 
 ## The invariant
 
-**The time runs by timers. Wall clocks can only raise it, and only a majority of all firms'. A call is answered only once all servers can be taken to have passed its revision. A leap ages nothing.**
+**The time runs by timers. Wall clocks can only raise it, and only a majority of all firms'. A call is answered only once all servers can be taken to have passed its revision. A leap expires no data.**
 
 Each firm's first four servers are *timekeepers*, and share its one weight. One that is not heard counts as early.
 

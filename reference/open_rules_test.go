@@ -62,3 +62,15 @@ func TestARefusedBlankPutLeavesItsKeyUnusedUnderEarlierRules(t *testing.T) {
 }
 
 // W2209. These are a client's tries (client/memos.go) at "if the bill is due, pay it". A repeat finds the outcome only through the first one's memo.
+
+func TestALeapBarsNoClientThatWasOnceFast(t *testing.T) {
+	knownbug.Open(t, "H3303", "a write by a true clock")
+	r, c := newRig(founded), referencetest.NewClient(founded, "c2", 0)
+	r.amend(setRules(charter.FourthRules))
+	truth := r.now
+	r.call(c.Put(keyOf("k"), "v", signedAt(truth+hour)))
+	r.idle(2*week, 10)
+	if status := r.call(c.Put(keyOf("k"), "v", signedAt(truth+1))).Status; status != reference.OK {
+		t.Error("a write by a true clock gets", status)
+	}
+}

@@ -121,13 +121,13 @@ func (u *UnionClock) reckon(wall offset, now time.Duration) {
 	byClocks, byTwoFirms, mostAreAt := u.reachedBy(u.half), u.reachedBy(firmWeight), u.reachedBy(u.heard()-u.half-1)
 
 	u.lacksMany = 2*u.half-u.heard() > u.rogues
-	byThreeFirms := u.reachedInThreeFirms()
-	if u.isConfirmed || now < u.listensUntil || byThreeFirms > u.announced+offset(shortOutage) {
-		byThreeFirms = unheard
-	}
+	byThreeFirms := u.reachedIn(charter.Seats)
 
 	// What is announced comes back. So nothing is allowed here for a ping's lateness, or servers could drive each other on.
 	u.rank(u.announced, now, func(p *Peer) offset { return u.announcedBy(p, p.announced, now) })
+	if u.isConfirmed || now < u.listensUntil || byThreeFirms > max(u.announced, u.reachedIn(2))+offset(shortOutage) {
+		byThreeFirms = unheard
+	}
 	borneOut := max(byClocks, byThreeFirms, u.reachedBy(u.rogues)-offset(leak))
 	u.announced, u.highest = max(u.announced, borneOut), max(u.highest, borneOut)
 	if byClocks == unheard || now-u.at > SpreadsWithin { // cut off or paused, it cannot tell what is borne out
@@ -207,14 +207,14 @@ func (u *UnionClock) reachedBy(weight int) offset {
 	return unheard
 }
 
-// reachedInThreeFirms is like reachedBy, but any one timekeeper speaks for its firm.
-func (u *UnionClock) reachedInThreeFirms() offset {
+// reachedIn is like reachedBy for so many firms, but any one timekeeper speaks for its firm.
+func (u *UnionClock) reachedIn(count int) offset {
 	firms := make([]charter.Firm, 0, charter.Seats)
 	for _, k := range u.keepers {
 		if !slices.Contains(firms, k.firm) {
 			firms = append(firms, k.firm)
 		}
-		if len(firms) == charter.Seats {
+		if len(firms) == count {
 			return k.shows
 		}
 	}

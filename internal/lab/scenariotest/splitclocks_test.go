@@ -205,10 +205,26 @@ func TestThreeServersWithDifferentTimesMakeTransactions(t *testing.T) {
 		s.Kill(s.Charter().Servers()...)
 		s.Start(slices.Concat(home[:], s.Charter().Councillors())...)
 		s.Wait(5 * second)
-		isMade := false
-		s.Do(s.Charter().Clients()[0], func(c *session.Session) {
-			c.StartTxn(session.Txn{Then: []session.Action{{Kind: reference.Put, Key: []byte("paid")}}}, 5*second, func(_ *session.TxnResult, err error) { isMade = err == nil })
-		})
-		s.await("the transaction is made", 5*second, func() bool { return isMade })
+		s.expectATransaction()
 	})
+}
+
+// H3302.
+func TestThreeServersMakeTransactionsThoughOneHasKeptNoTime(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(servers...)
+		s.Start(a, b)
+		s.wipe(c)
+		s.Wait(12 * second)
+		s.expectATransaction()
+	})
+}
+
+func (s *scene) expectATransaction() {
+	s.Helper()
+	isMade := false
+	s.Do(s.Charter().Clients()[0], func(c *session.Session) {
+		c.StartTxn(session.Txn{Then: []session.Action{{Kind: reference.Put, Key: []byte("paid")}}}, 5*second, func(_ *session.TxnResult, err error) { isMade = err == nil })
+	})
+	s.await("the transaction is made", 5*second, func() bool { return isMade })
 }
