@@ -14,6 +14,6 @@
 
 **Earlier rules** fix the count, and a client cannot tell from which history a caller has its number. So it refuses, as invalid, every comparison with a version above 0 on a shard that a `recover` with a base has named, unless the key's revision is compared too.
 
-**Limit.** The switch to rules 4 ends that refusal, though such a restore made no version leap. A caller must not keep a version from before both.
+At first the switch to rules 4 ended that refusal, and an independent, model-run review showed the guard holding again. So it lasts until a restore under rules 4, which may be for good.
 
 **Tests.** `TestNoVersionRepeatsAfterARestore`, `TestNoVersionIsComparedAfterARestoreUnderEarlierRules`.

@@ -159,6 +159,10 @@ func TestNoVersionIsComparedAfterARestoreUnderEarlierRules(t *testing.T) {
 		if ok, err := holds(session.Compare{Key: key, Target: reference.FieldVersion, Relation: reference.Greater}); !ok {
 			s.Error("asking whether the key exists gives", err)
 		}
+		s.amend(setTerm("rules", "4"))
+		if _, err := holds(second); !errors.Is(err, session.ErrInvalid) {
+			s.Error("after the switch, a comparison with the lost version gives", err)
+		}
 	})
 }
 
