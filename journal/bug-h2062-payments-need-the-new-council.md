@@ -29,5 +29,7 @@ Until a quorum of the new council runs, only retired keys speak for an epoch, an
 | Count a certificate while more than a third of the councillors in force have signed it | A rogue, a leaked key and one councillor that has missed the amendment could make one. It also fails when two of four are replaced |
 | Count the last council's certificates until the next amendment | Its stolen keys could forge votes, and so money, for that long |
 
+**So no whole fix is possible.** To a gateway that starts, or a shard that has never met the other, a true epoch and one forged with the retired keys are signed alike. Whoever takes the first takes the second. This is an argument: none of the three was built.
+
 **Tests.** `TestPaymentsGoOnWhileAFirmJoins`, `TestAPaymentWaitsForAChangedCouncil`, `TestAPaymentThatAChangedCouncilHoldsUpIsRefusedAndLocksNothing`, `TestACertificateOutlastsTheGrowthOfItsCouncilWhileOneSignerMustBeHonest`, `TestAChangeOfCouncillorsThatWouldStopPaymentsIsRefused` and `TestNobodySignsWhatPublishWouldRefuse`.
 `TestPaymentsGoOnWhileAChangedCouncilLacksItsQuorum` is marked, for what is left.

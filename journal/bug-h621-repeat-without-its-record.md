@@ -19,4 +19,8 @@ An error that no repeat can mend no longer advises one. The cost is a walk throu
 The tests are `TestALateRepeatLearnsFromHistoriesWhatItFound` and `TestNoRepeatIsAdvisedForAValueThatHasExpired`.
 
 **Still open.** A repeat is "unknown" if a value that it got has expired, or if it only got a key whose shard has been restored. Under rules 1 to 3 that goes for a compared value too. `TestALateRepeatGetsItsOutcomeThoughAKeyThatItGotHasChanged` is marked for that.
-No server has such a value, so the mend left to try is to keep it for as long as the memo, by new rules. A 200 without the value would not do: programs would take the key for absent.
+No server has such a value. A 200 without the value would not do: programs would take the key for absent.
+
+**Tried.** A shard held its horizon for 25 hours at any transaction with an idempotency key that had got one of its keys. With `sim --deals --keeping`, four seeds of six then kept versions that had expired, against none without it.
+One such call a day would override the firms' terms for a whole shard, and nginx gives every call a key. To keep single values would need fills and moves to carry them apart from the horizon, which was not built.
+Firms that accept the cost can have it now, by `set-term history-window 25h`. A value that a restore has lost is on no disk, so for that no fix is possible.
