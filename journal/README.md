@@ -261,6 +261,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w3221-found-by-deals.md](bug-w3221-found-by-deals.md): a repeat had an effect too many, and a lagging server called a step malformed.
 - [bug-h3223-first-transaction.md](bug-h3223-first-transaction.md): a union's first transaction could be left in doubt.
 - [deals.md](deals.md): how the simulator and the check from outside judge every kind of transaction.
+- [bug-l3362-an-old-gateways-chain.md](bug-l3362-an-old-gateways-chain.md): an old gateway's Txn with a read at a revision applied twice under rules 4.
 - [bug-w2702-repeats-that-read-the-past.md](bug-w2702-repeats-that-read-the-past.md): repeats of an etcd Txn that reads at a revision were answered wrongly.
 - [bug-c2622-large-gets-commit.md](bug-c2622-large-gets-commit.md): transactions that got too much were made, and took gigabytes.
 - [bug-h2620-quota-unseats-leaders.md](bug-h2620-quota-unseats-leaders.md): a firm at twice its quota unseated leaders, and could not delete.

@@ -14,3 +14,7 @@ We also weighed refusing a series that overlaps another. A wider one cannot find
 **Cost.** The keys that one series has created cannot be taken over by another.
 
 **Test.** `TestASeriesUndoesNothingOfAnother`.
+
+**A later independent, model-run test found two more.** A change that left another series' key the same was not reported, and that series could then take the key back (L3360). It now is: `TestAnotherSeriesKeyIsReportedThoughItIsTheSame`.
+And the cost above is a regression for a move that follows a trial import of one prefix (H3361). It stays open, as the conflict is reported, and the old bug was silent. `TestAMoveTakesOverWhatATrialHasImported` is marked.
+The mend to try is for a full import to adopt the keys that it finds the same, which needs a mark that tells any import's write from a program's.

@@ -112,7 +112,7 @@ func (j *judge) begin() {
 	case terms.Rules() < charter.FourthRules:
 		j.beginChain()
 	case terms.At(0).Rules() < charter.FourthRules && j.needsClaim(): // a gateway of 13fd760d files none
-		j.joinChain(j.firstMemo(), j.beginWithOneMemo)
+		j.joinChain(j.firstMemo(), j.beginBesideChains)
 	default:
 		j.beginWithOneMemo()
 	}

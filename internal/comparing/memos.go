@@ -90,7 +90,7 @@ func (j *judge) recallAny(otherwise error, branches ...session.Branch) {
 	if j.needsClaim() {
 		opening = j.claim()
 	}
-	j.recall(otherwise, branches, func() { j.joinChain(opening, func() { j.done(nil, otherwise) }) })
+	j.recall(otherwise, branches, func() { j.joinChain(opening, func(error) { j.done(nil, otherwise) }) })
 }
 
 // recall looks for the one memo of a copy that took one of some branches. It changes nothing, and calls next if each look is turned down.
@@ -128,18 +128,28 @@ func (j *judge) firstMemo() session.Txn {
 }
 
 // joinChain follows a chain, if a step finds that an earlier copy has begun one.
-func (j *judge) joinChain(step session.Txn, otherwise func()) {
+func (j *judge) joinChain(step session.Txn, otherwise func(error)) {
 	j.Transact(session.Tentative(step), j.deadline, func(r *session.TxnResult, err error) {
 		switch {
 		case isRepeat(r, err):
 			j.hasOneMemo, j.tries = false, 0
 			j.read(nil)
 		case err == nil || isTurnedDown(err):
-			otherwise()
+			otherwise(err)
 		default:
 			j.done(nil, err)
 		}
 	})
+}
+
+// beginBesideChains goes on from a look for a chain that has found none of its own. A caller that gives its own body may
+// have given an earlier copy another, as a gateway does for reads at a revision. It must hear of that one's memo.
+func (j *judge) beginBesideChains(err error) {
+	if errors.Is(err, session.ErrReused) && len(j.txn.IdempotencyBody) > 0 {
+		j.done(nil, err)
+	} else {
+		j.beginWithOneMemo()
+	}
 }
 
 // beginChain may meet the one memo of a copy whose client has heard of rules 4 sooner.

@@ -156,19 +156,21 @@ func (c *loading) reconcileAll(items []Item, fates []Fate) *Problem {
 
 func (c *loading) reconcile(t *Item) (Fate, *Problem) {
 	now, problem := c.do(client.Op{Kind: client.Get, Key: t.Key})
-	switch {
-	case problem != nil:
+	if problem != nil {
 		return 0, problem
-	case now.Found != t.Deleted && bytes.Equal(now.Value, t.Value):
+	}
+	switch isSame := now.Found != t.Deleted && bytes.Equal(now.Value, t.Value); {
+	case isSame && (!c.mayReplace || export.IsBookkeeping(t.Key, uint32(len(t.Value)))):
 		return Same, nil
 	case !c.mayReplace:
 		return Differs, nil
+	default: // another series' key is reported even if it is the same, as that may yet take it back
+		return c.replace(t, isSame)
 	}
-	return c.replace(t)
 }
 
 // replace writes over a key's newest version, if this series made that. Access rules cannot keep out the programs that share the importer's client.
-func (c *loading) replace(t *Item) (Fate, *Problem) {
+func (c *loading) replace(t *Item, isSame bool) (Fate, *Problem) {
 	ctx, cancel := context.WithDeadline(context.Background(), c.deadline)
 	defer cancel()
 	page, err := c.client.History(ctx, t.Key, client.HistoryOptions{Limit: 1})
@@ -181,6 +183,8 @@ func (c *loading) replace(t *Item) (Fate, *Problem) {
 		return Same, nil
 	case !c.isOwn(&page.Versions[0].Write):
 		return Differs, nil
+	case isSame:
+		return Same, nil
 	}
 	// A later import moves the bookmark before it writes. So either that shows here, or its write comes after this version.
 	if problem := c.checkBookmark(); problem != nil {

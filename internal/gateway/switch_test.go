@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	etcd "go.etcd.io/etcd/client/v3"
+
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway"
@@ -31,18 +33,9 @@ var guarded = client.Txn{
 func TestARepeatFindsTheMemosOfAnEarlierProgram(t *testing.T) {
 	t.Parallel()
 	u, g := serving(t, 4, underThirdRules)
-	d, c, day := door{t, g}, u.Client("c5"), []byte("day")
+	d, c := door{t, g}, u.Client("c5")
 	d.openTheDay()
-	pay := func(name string) uint64 {
-		terms := wire.Sum(guarded.Terms())
-		try := client.Txn{If: []client.Compare{{Key: day, Relation: client.Less}}, Else: []client.Action{{Kind: client.Get, Key: day}}, IdempotencyKey: name, IdempotencyBody: terms[:]}
-		try.Then = []client.Action{{Kind: client.Delete, Key: day}} // never taken; a caller's transaction that only reads would leave no memo
-		read := must(c.Txn(labtest.Context(t), try))
-		try.If, try.Then = []client.Compare{{Key: day, Number: int64(read.Effects[0].Revision)}}, guarded.Then
-		try.IdempotencyKey = fmt.Sprint(wire.Sum([]byte(name)), "\n", 1)
-		return must(c.Txn(labtest.Context(t), try)).Revision
-	}
-	first, second := pay("old"), pay("older")
+	first, second := sendAsEarlierProgram(t, c, guarded, "old"), sendAsEarlierProgram(t, c, guarded, "older")
 	d.want(200, "PUT", "/v1/kv/day", "closed")
 	d.repeats(first, guardedPayment, "old")
 	u.switchRules(t).repeats(second, guardedPayment, "older")
@@ -81,5 +74,30 @@ func TestAGatewayOfEarlierRulesFindsTheMemoOfABlankPut(t *testing.T) {
 	d.txn("then", `{"if": [{"key": "k", "create_revision": "0"}], "then": [{"put": "k", "value": ""}]}`, gateway.IdempotencyHeader, "one")
 	if got := d.want(200, "PUT", "/v1/kv/k", "", gateway.IdempotencyHeader, "one", "Content-Type", "application/json"); got.header.Get(gateway.RepeatedHeader) != "true" {
 		t.Errorf("the repeat has %v", got.header)
+	}
+}
+
+// sendAsEarlierProgram makes the two tries of a transaction that compares one value, which holds.
+func sendAsEarlierProgram(t *testing.T, c *client.Client, txn client.Txn, name string) uint64 {
+	day := txn.If[0].Key
+	terms := wire.Sum(txn.Terms())
+	try := client.Txn{If: []client.Compare{{Key: day, Relation: client.Less}}, Else: []client.Action{{Kind: client.Get, Key: day}}, IdempotencyKey: name, IdempotencyBody: terms[:]}
+	try.Then = []client.Action{{Kind: client.Delete, Key: day}} // never taken; a caller's transaction that only reads would leave no memo
+	read := must(c.Txn(labtest.Context(t), try))
+	try.If, try.Then = []client.Compare{{Key: day, Number: int64(read.Effects[0].Revision)}}, txn.Then
+	try.IdempotencyKey = fmt.Sprint(wire.Sum([]byte(name)), "\n", 1)
+	return must(c.Txn(labtest.Context(t), try)).Revision
+}
+
+// L3362.
+func TestAnOldGatewaysTxnThatReadsThePastAppliesOnce(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 4, underThirdRules)
+	at := int64(door{t, g}.put("day", "open"))
+	booking := client.Txn{If: guarded.If, Then: []client.Action{{Kind: client.Put, Key: []byte("booked"), Value: []byte("yes")}}}
+	first, c := sendAsEarlierProgram(t, u.Client("c5"), booking, "once"), dial(t, u.switchRules(t).Gateway, nil)
+	again := c.Txn(named(t, "once")).If(etcd.Compare(etcd.Value("day"), "=", "open")).Then(etcd.OpGet("day", etcd.WithRev(at)), etcd.OpPut("booked", "yes"))
+	if uint64(must(again.Commit()).Header.Revision) != first {
+		t.Error("the repeat has applied")
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/transfer"
 	"quayside.example/ledgerwatch/reference"
@@ -281,4 +282,25 @@ func TestOnlyItsOwnFileFinishesAnImport(t *testing.T) {
 	}
 	must(to.load(both))
 	to.has("a/x", "tuesday")
+}
+
+// L3360. The key has changed, and changed back.
+func TestAnotherSeriesKeyIsReportedThoughItIsTheSame(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, 1), start(t, 1, only("c1", ""))
+	must(to.load(from.series("", records{"a/x": "1"})[0]))
+	narrow := from.series("a/", records{}, records{"a/x": "1"})
+	must(to.load(narrow[0]))
+	if done := must(to.load(narrow[1])); done.Kept != 1 {
+		t.Errorf("the other series' key is not reported: %+v", done)
+	}
+}
+
+func TestAMoveTakesOverWhatATrialHasImported(t *testing.T) {
+	knownbug.Open(t, "H3361", "and should hold")
+	from, to := start(t, 1), start(t, 1, only("c1", ""))
+	for _, path := range append(from.series("a/", records{"a/x": "1"}), from.series("", records{}, records{"a/x": "2"})...) {
+		must(to.load(path))
+	}
+	to.has("a/x", "2")
 }
