@@ -30,6 +30,7 @@ So they now have a window: no read is direct while one of its members has left a
 | Before, 65 s | 223,241 | 44% | 15,557 |
 | With that window, only for members that were answering, 80 s | 14,920 | 81% | 0 |
 | The same in an overload of 52,000, 65 s | 168,943 | 45% | 1,913 at second 61 |
+| **For any member,** at 55,000, 90 s | 77,289 | 55% | 0 in a sample of every 6 s |
 
 While thousands of hand-ins are kept, writing them all to the shelf each second is dear: 8% of the clients' time in the first run. That is unchanged.
 

@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 )
 
@@ -117,4 +118,17 @@ func TestALastingLossOfCapacityShortensTheQueuesToo(t *testing.T) {
 	m.started = nil
 	m.offer(time.Second, load, 2*load)
 	m.expectAllServed()
+}
+
+func TestRefusalsArePromptAsAnOverloadBegins(t *testing.T) {
+	knownbug.Open(t, "H3242", "a refusal took")
+	const load = 60
+	m := newSharedMachine(t)
+	m.offer(2*time.Second, load, 2*load)
+	m.offer(8*time.Second, load, load/3)
+	for _, o := range m.started {
+		if o.err != nil && o.took > 2*time.Second {
+			t.Fatalf("a refusal took %v", o.took)
+		}
+	}
 }
