@@ -157,6 +157,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [overload.md](overload.md): refusing early, fair shares, and keeping the audit level. *Partly superseded.*
 - [small-asks.md](small-asks.md): the work that no firm's share covered, and how it is bounded now. *Partly superseded.*
 - [what-an-auditor-trusts.md](what-an-auditor-trusts.md): what left the auditor's packages, and why the product is no shorter.
+- [no-fix-arguments.md](no-fix-arguments.md): which arguments that no fix is possible stood a review, and which did not.
 - [documents-that-disagreed.md](documents-that-disagreed.md): how each of fifteen disagreements was settled.
 
 ## Bugs
@@ -599,7 +600,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-a702-strays-beyond-the-pace.md](bug-a702-strays-beyond-the-pace.md): a rogue could hide a signed lie in a flood of its own vouches.
 - [bug-a1203-answers-that-are-only-sampled.md](bug-a1203-answers-that-are-only-sampled.md): a false answer to a direct read could go unproven if a write overtook it.
 - [bug-k11-claim-on-an-invented-ledger.md](bug-k11-claim-on-an-invented-ledger.md): a false listing or watch that named an invented ledger or root was not proven.
-- [bug-k12-fork-of-seals.md](bug-k12-fork-of-seals.md): a fork of only a server's seals may go unproven. No fix: it can look like lost seals, and passing seals on cost 48%.
+- [bug-k12-fork-of-seals.md](bug-k12-fork-of-seals.md): a fork of only a server's seals may go unproven. Open: it can look like lost seals, and passing seals on cost 48%.
 - [bug-k13-censor-leaves-no-evidence.md](bug-k13-censor-leaves-no-evidence.md): a leader that ignores a client is replaced, but leaves no evidence. No fix: lost replies give the same bytes.
 - [bug-k9-colluders-beside-a-stand-in.md](bug-k9-colluders-beside-a-stand-in.md): two colluders' false state root or result is proven by the server that catches up.
 - [bug-k14-councillor-that-votes-twice.md](bug-k14-councillor-that-votes-twice.md): a councillor that votes twice is never proven guilty. No fix: an honest one on an old disk does the same.

@@ -1,6 +1,6 @@
 # K12: fork of seals
 
-> **Current.** No fix is possible, and an attempt failed. It is a limit in the threat model.
+> **Current.** A fork with skipped numbers has no fix. One whose two sides a witness has seen [is open](no-fix-arguments.md).
 
 **Found by** the project's own record, and kept open by a model-run review of its limits at 13fd760d.
 

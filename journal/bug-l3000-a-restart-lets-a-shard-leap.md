@@ -1,6 +1,6 @@
 # L3000: one restart handed a shard to three fast clocks
 
-> **Current.** Fixed, and so is L3044.
+> **Current.** Fixed, and so is L3044. Before rules 4, a leap by most clocks [is open](no-fix-arguments.md).
 
 **Found by** an independent, model-run test of [the union's time](the-unions-time.md).
 

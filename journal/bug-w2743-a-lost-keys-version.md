@@ -1,6 +1,6 @@
 # W2743: a key that a restore has lost whole counts its versions from 1 again
 
-> **Current.** Open. No fix is possible while a new key begins at version 1.
+> **Current.** Open. The number must repeat while a new key begins at version 1, though [the guard could be refused](no-fix-arguments.md).
 
 **Found by** an independent, model-run test of the operator's tools, at e2e232e6. It is a rest of W185.
 

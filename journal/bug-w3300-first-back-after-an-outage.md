@@ -1,6 +1,6 @@
 # W3300 and H3301: servers that were back first served with the time of their crash
 
-> **Current.** W3300 and H3302 are fixed. H3301 remains for long outages. 13fd760d has none of them.
+> **Current.** W3300 and H3302 are fixed. H3301 remains for long outages. 13fd760d has none of them. With slow clocks W3300 [is open](no-fix-arguments.md).
 
 **Found by** an independent, model-run test of [the union's time](the-unions-time.md).
 

@@ -133,20 +133,26 @@ func TestAddsKeepTheirRealOrderBesideASlowClock(t *testing.T) {
 
 // H2016.
 func TestPaymentsGoOnOnceClocksThatRanAheadAreRight(t *testing.T) {
-	payOnceClocksAreRight(t, new(twoShards.Home(0))[:])
+	payOnceClocksAreRight(t, new(twoShards.Home(0))[:], false)
 }
 
-func payOnceClocksAreRight(t *testing.T, fast []charter.ID) {
+// runAhead sets some clocks ahead for three seconds.
+func (s *scene) runAhead(fast []charter.ID, by time.Duration) {
+	for _, ahead := range []time.Duration{by, 0} {
+		for _, id := range fast {
+			s.SetClock(id, ahead)
+		}
+		s.Wait(3 * second)
+	}
+}
+
+func payOnceClocksAreRight(t *testing.T, fast []charter.ID, putsFirst bool) {
 	playUnderRules(t, 2, func(s *wideScene) {
 		s.isBeyondPromise = true
 		s.openAccounts("10", debtor, creditor)
-		for _, ahead := range []time.Duration{8 * time.Hour, 0} {
-			for _, id := range fast {
-				s.SetClock(id, ahead)
-			}
-			s.Wait(3 * second)
+		if s.runAhead(fast, 8*time.Hour); putsFirst {
+			s.put(alice, "k", "new") // from which the client hears of a leap
 		}
-		s.put(alice, "k", "new") // a client that has not heard of a leap gives its next transaction a deadline that is long past
 		if _, err := s.beginTxn(paymentOfOne)(); err != nil {
 			s.Error("the payment fails:", err)
 		}

@@ -73,7 +73,7 @@ func TestRevisionsKeepTheirOrderThoughALeaderHearsAllClocksLate(t *testing.T) {
 
 // H2016.
 func TestPaymentsGoOnOnceMostClocksAreSetBack(t *testing.T) {
-	payOnceClocksAreRight(t, servers)
+	payOnceClocksAreRight(t, servers, true)
 }
 
 // K23.
