@@ -20,7 +20,7 @@ import (
 // A bookmark is a record that names the last export that was imported, of one union and prefix. It keeps a series in order:
 // only a restore lets it go back to an older state of the keys, and every replacement, its own too, depends on its text.
 //
-//	text = ["the unfinished "] ID [" up to revision " the newest write of the series] [" after restore " how many the union had had] {" or " ID}
+//	text = ["the unfinished "] ID [" up to revision " the newest write of the series] [" after restore " how many the union had had] " with marks" {" or " ID}
 //
 // An unfinished one has " from " and the ID that it continues after its own, since files that end at one state may begin at different ones.
 //
@@ -34,6 +34,7 @@ const (
 	upTo          = " up to revision "
 	orExport      = " or "
 	fromExport    = " from "
+	withMarks     = " with marks"
 
 	// mostIDs bounds those of one bookmark.
 	mostIDs = 8
@@ -51,8 +52,11 @@ func (g *Gateway) bookmarkText(id string, newest uint64) string {
 	if n := restores(g.charter()); n > 0 {
 		id += fmt.Sprint(afterRestore, n)
 	}
-	return id
+	return id + withMarks
 }
+
+// predatesMarks reports whether the series was begun by a program whose writes cannot be told from anyone else's.
+func (b *bookmark) predatesMarks() bool { return b.text != "" && !strings.Contains(b.text, withMarks) }
 
 // restores counts the recoveries that may have undone writes, in a union and those that it succeeds.
 func restores(c *charter.Charter) (n uint64) {

@@ -114,6 +114,8 @@ func (s *spool) create(ctx context.Context, origin *export.Origin, done *Importe
 	}
 	text := s.bookmarkText(origin.ID, s.newest)
 	switch {
+	case at.predatesMarks():
+		return nil
 	case at.text == "" || at.predatesARestore(s.charter()):
 	case done.Kept > 0: // the union may have the records of another export, and then goes on from that one
 		return nil
@@ -162,6 +164,8 @@ func (s *spool) mayReplace(origin *export.Origin, at *bookmark) error {
 		}
 	}
 	switch {
+	case at.predatesMarks():
+		return errors.New("an older program began this series, and this one cannot tell its writes from others': finish it with that program and its gateway, or import into a new union")
 	case at.predatesARestore(c):
 		return errors.New("a shard has been restored since the last import, and may have lost some of it: import the series again, from its full export on")
 	case at.names(origin.ID) && !strings.HasPrefix(at.finishedBy(origin.Since), underWay), at.names(origin.Since) && at.isFinished():

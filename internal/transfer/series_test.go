@@ -304,3 +304,17 @@ func TestAMoveTakesOverWhatATrialHasImported(t *testing.T) {
 	}
 	to.has("a/x", "2")
 }
+
+// L3366. The bookmark is as 13fd760d writes it.
+func TestASeriesThatAnOlderProgramBeganIsRefused(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, 1), start(t, 1, only("c1", ""))
+	paths := from.series("a/", records{"a/x": "1"}, records{"a/x": "2"})
+	to.before = func(r *http.Request) {
+		if r.URL.Path == gateway.LoadPath {
+			r.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(must(io.ReadAll(r.Body)), []byte("with marks"), []byte("          "))))
+		}
+	}
+	must(to.load(paths[0]))
+	to.refuses(string(must(os.ReadFile(paths[1]))), "older program")
+}
