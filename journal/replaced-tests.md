@@ -1351,18 +1351,18 @@ These are the verdicts of an independent, model-run review, through 924a7629. It
 - `TestNoRevisionComesAgainThoughEveryClockHasGoneBack` and `TestAProposersWrongClockRepeatsNoRevision` no longer expect that fix's refusal. Their checks of revisions stand.
 - The others are as strict.
 
-**Not yet judged.** The scenes of package `backup` wait for their shard to be at home, since a stall of the disk once moved a seat first. `TestOneServersAbsenceHandsNoShardToFastClocks` has gained an amendment. No assertion changed.
+**By its author.** The scenes of package `backup` wait for their shard to be at home, since a stall of the disk once moved a seat first. `TestOneServersAbsenceHandsNoShardToFastClocks` has gained an amendment. No assertion changed.
 
-**Not yet judged.** The marked `TestAForkOfOlderSealsIsProven` and `TestALeaderThatIgnoresAClientLeavesEvidence` gave way to tests of why [K12](bug-k12-fork-of-seals.md) and [K13](bug-k13-censor-leaves-no-evidence.md) have no fix.
+**By its author.** The marked `TestAForkOfOlderSealsIsProven` and `TestALeaderThatIgnoresAClientLeavesEvidence` gave way to tests of why [K12](bug-k12-fork-of-seals.md) and [K13](bug-k13-censor-leaves-no-evidence.md) have no fix.
 `TestAFloodOfDoubtsHoldsUpNothingAndShowsNoHiddenRecord` expects three findings in place of three flags.
 
-**Not yet judged.** The two tests of H1762 called methods that [are gone](overload-is-demand.md). They now play the same pauses on a queue, and demand that no call is refused. The entrance's tests call `Came` and `Sheds` in place of `Admit`, with no assertion changed.
+**By its author.** The two tests of H1762 called methods that [are gone](overload-is-demand.md). They now play the same pauses on a queue, and demand that no call is refused. The entrance's tests call `Came` and `Sheds` in place of `Admit`, with no assertion changed.
 **With the fixes of H2015 and L3120.** `TestTwoCopiesOfAnImportsDeleteLeaveRoomForTheNextPut` plays a second copy by hand, whose mark now names its series. `TestATagIsReadWhileAnotherShardIsStopped` lost its mark and was rewritten, with a twin for earlier rules. `TestNoStateFramesOrFailsTheServerThatFillsFromIt` tries more claims.
 
-**The union's time, not yet judged.** `TestARepeatAppliesOnceThoughAMembersClockWasADayBehind` waits for the shard's leap, and not for the slow member's replacement, which no longer happens.
+**The union's time, by its author.** `TestARepeatAppliesOnceThoughAMembersClockWasADayBehind` waits for the shard's leap, and not for the slow member's replacement, which no longer happens.
 `TestARepeatAppliesOnceThoughTwoClocksWereADayBehind` starts the other firms before the repeat, since three of seven no longer make a leap. Both still demand one payment.
 Of two tests that were marked, L3002's now demands the refusal and one payment, and H2016's client makes a put before it pays.
-**Not yet judged: restores.**
+**Restores, by their author.**
 
 - `TestTheServerThatHoldsANamedBaseDoesNotOutrunIt` demanded that an era begin beside a better disk. `TestABetterDiskOvertakesARestoreThatIsSigned` replaces it, and demands that disk's write, also if the signed epoch reaches the council late.
 - The rogue of `boast` lies to clients, as it did, and not to the servers that now ask too. `TestNoRogueHoldsARestoreUpOnceItIsEvicted` has it lie to all, which takes an eviction.
@@ -1370,11 +1370,45 @@ Of two tests that were marked, L3002's now demands the refusal and one payment, 
 
 **With the deals.** The simulator's firms sign a `recover` again once it has lapsed, and its books are now judged on the shards that have lost nothing (K37). No seed of an older test has changed.
 
-**Refusals under earlier rules, not yet judged.** The marked tests of W185, W2209 and L2320 demanded other results of those rules. Their successors in `olderrules_test.go` demand the refusal, and L2320's read the versions back.
+**Refusals under earlier rules, by its author.** The marked tests of W185, W2209 and L2320 demanded other results of those rules. Their successors in `olderrules_test.go` demand the refusal, and L2320's read the versions back.
 Under rules 3 `TestACommitThatIsHoursLateHidesNoChanges` shortens `history` after its puts, which would otherwise be refused.
 
-**Not yet judged.** `TestDeniedWritesLeaveNothingForEver` is no longer marked, runs under rules 4, and allows the two items that stay. `TestIdempotencyKeysLastTheirTimeAndThenLeaveNothing` counts the queue of sessions.
+**By its author.** `TestDeniedWritesLeaveNothingForEver` is no longer marked, runs under rules 4, and allows the two items that stay. `TestIdempotencyKeysLastTheirTimeAndThenLeaveNothing` counts the queue of sessions.
 - Scenes that need given-up writes to return now take a backup whose older ledger has expired (`backUpLongAfter`), since a restore otherwise avoids that (L1521). No assertion changed.
 - The marked `TestASuccessorThatWasSignedSeatsNoServerWithoutRoom` demanded that a signed epoch never be certified, which nobody can see to. `TestASeatThatWasSignedBeforeARestartTakesNoRoom` demands that the server begin no copy, and be replaced.
 
 **With the mixed scenarios.** Every bank of the check from outside now holds "short" to its revision, and repeats to one answer. `mixed-races` first probed all accounts during its races, and broke row 63 twice before it landed. It now probes after them, and that failure is listed under H1502.
+
+## A fourth review
+
+These are the verdicts of an independent, model-run review of the changes from 6e9c634d to 110ad67b. It went by the diff and the lists of names, and ran ten old forms against the new code.
+
+**Weaker, and put back.**
+
+| Test | What had happened | Now |
+|---|---|---|
+| `TestPaymentsGoOnOnceMostClocksAreSetBack` | It lost its mark by gaining a put. Without that the payment still fails, as "unknown" | The old form is `TestTheFirstPaymentAfterALeapIsMade`, marked (H2016) |
+| `TestPaymentsGoOnOnceClocksThatRanAheadAreRight` | It gained that put too, with no need | As it was |
+| `TestAForkOfOlderSealsIsProven` | Deleted, by [an argument about another case](no-fix-arguments.md) | Marked again (K12) |
+| `TestNoStateFramesOrFailsTheServerThatFillsFromIt` | It lost its leap of eight days, and by its coverage no longer forgot any session | `TestNoFalseStateFramesAServerThatForgetsSessions` does, with six fixed seeds, since each takes 360 entries |
+
+**The old form fails, for a cause that is recorded.**
+
+- `TestAFalseAccountOfADiskCostsARestoreOnlyASecondAmendment`: if its rogue lies to servers too, as it did, the second `recover` no longer suffices. It takes an eviction. That is the price of overrunning no disk, and the README's L61 now says so.
+- `TestARepeatAppliesOnceThoughTwoClocksWereADayBehind`: the repeat waits for other firms, which is H3301. Its twin for one clock awaited a replacement that is gone. Both still demand one payment.
+- `TestTheServerThatHoldsANamedBaseDoesNotOutrunIt` demanded a loss. Its successor demands the write.
+- `TestNoVersionRepeatsAfterARestoreUnderEarlierRules`: the number still repeats, and its successor demands that a guard on it is refused. That refusal ended at the switch of rules, which has since been mended.
+- `TestATagIsReadWhileAnotherShardIsStopped` fails only under rules 3, and has a marked twin for earlier rules.
+
+The old forms of L641's and K9's tests pass.
+
+**Judged by reading: they demand less, with cause.**
+
+- The tests of L2320, W2209 and L3002 take a refusal or "unknown" for a result that earlier rules cannot give. C1061's lets the seat be certified, and demands that it takes no room.
+- K11's and K18's demand their fixes only under rules 4. The threat model has both rests.
+- The scenes with `backUpLongAfter` or dropped trails avoid a fix in order to reach their assertions. L1521 and L641 have their own tests.
+- The simulator's firms sign again, name tails and mark more lost disks, as an operator now must. Its books are judged in more runs.
+- The plants for W2007 and W1222 were added and dropped, since [the simulator misses them](deals.md). Both bugs have unit tests.
+
+**As strict, or stricter.** All others, among them H1762's two and the check from outside. So are two earlier changes. `AwaitHome` in the scenes of package `backup` only ends their setup, before any fault.
+The amendment in `TestOneServersAbsenceHandsNoShardToFastClocks` adds a step before the same assertion, and a shard's clock never goes back, so an earlier leap would still show.

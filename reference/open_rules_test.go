@@ -61,8 +61,6 @@ func TestARefusedBlankPutLeavesItsKeyUnusedUnderEarlierRules(t *testing.T) {
 	b.expect(b.Step(c.Put(elsewhere, "meant", referencetest.Idempotent("once"))), "ok")
 }
 
-// W2209. These are a client's tries (client/memos.go) at "if the bill is due, pay it". A repeat finds the outcome only through the first one's memo.
-
 func TestALeapBarsNoClientThatWasOnceFast(t *testing.T) {
 	knownbug.Open(t, "H3303", "a write by a true clock")
 	r, c := newRig(founded), referencetest.NewClient(founded, "c2", 0)

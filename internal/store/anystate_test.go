@@ -42,6 +42,14 @@ func TestTheFalseStatesThatOnceFramedAServerDoSoNoMore(t *testing.T) {
 	}
 }
 
+// K18.
+func TestNoFalseStateFramesAServerThatForgetsSessions(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { tryFalseState(t, charter.FourthRules, drawFrom(seed), (*scheme).outlastSessions) })
+	}
+}
+
 func drawFrom(seed uint64) func(string, int, int) []uint64 {
 	chance := rand.New(rand.NewPCG(seed, 0))
 	return func(_ string, least, most int) (seeds []uint64) {
@@ -52,7 +60,7 @@ func drawFrom(seed uint64) func(string, int, int) []uint64 {
 	}
 }
 
-func tryFalseState(t failer, rules uint16, draw func(name string, least, most int) []uint64) {
+func tryFalseState(t failer, rules uint16, draw func(name string, least, most int) []uint64, then ...func(*scheme, store.Final)) {
 	past, edits, future := draw("past", 12, 30), draw("edits", 1, 5), draw("future", 12, 30)
 	s, twin := newScheme(t, rules, past), newScheme(t, rules, past)
 	twin.Wait(time.Minute)
@@ -91,6 +99,20 @@ func tryFalseState(t failer, rules uint16, draw func(name string, least, most in
 		s.follow(seed, final)
 		s.tryAll()
 	}
+	for _, step := range then {
+		step(s, final)
+	}
+}
+
+// outlastSessions goes on until idle sessions are forgotten. A longer step than an hour would not count.
+func (s *scheme) outlastSessions(filled store.Final) {
+	for hour := range uint64(15 * 24) {
+		if s.Now += reference.Time(time.Hour); !s.run() {
+			return
+		}
+		s.follow(hour, filled)
+	}
+	s.tryAll()
 }
 
 // A scheme is a plot that goes by chance.
