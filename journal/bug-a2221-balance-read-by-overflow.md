@@ -14,7 +14,9 @@
 
 **Limits.** Smaller adds are not summed, and 2³⁸ of them would reach overflow. A balance of over 2⁶¹ can still be found, as can a lower one by several firms together.
 
-**Earlier rules** keep no sum. So each leader keeps one in memory, for a firm and its shard, and leaves out what would take it past 2⁵⁷. Such a call ends as "unknown".
-Overflow then takes 64 restarts or new leaders. No server can see further back, as ledgers last an hour. A leader of 13fd760d keeps no sum.
+**Earlier rules** keep no sum. So each member keeps one in memory, for a firm and its shard, and refuses what would take it past 2⁵⁷. Such a call ends as "unknown".
+Overflow then takes 64 restarts or new members. No server can see further back, as ledgers last an hour. A member of 13fd760d keeps no sum.
+At first the leader dropped such steps in silence. An independent, model-run test of load showed that its followers then kept replacing it (H3365). Now a member refuses before it forwards.
+Honest credits meet the same bound, after about 140 of 10¹⁵ (H3363). That is the cost.
 
 **Tests.** `TestBlindCreditsStayFarFromOverflowUnderEarlierRules`, `TestWhatABlindClientMayAddDoesNotDependOnTheBalance`. `TestCreditsRevealNoBalanceUnderEarlierRules` is marked.

@@ -48,13 +48,13 @@ const mostBlindSum = 1 << 57
 
 // chargeBlindAdds counts a step's adds to such keys, unless they are too much.
 //
-// Attack: a client adds until the sum would overflow, and so finds out the amount. Defence: it takes 64 leaders or restarts to get there.
-func (m *Member) chargeBlindAdds(s *reference.Step) (fits bool) {
-	union := m.srv.Checker.Charter()
-	if !m.hasOlderRules() || s == nil || s.Txn == nil || !s.Prepare || union.Member(s.Txn.Client) == nil {
+// Attack: a client adds until the sum would overflow, and so finds out the amount. Defence: it takes 64 members or restarts to get there.
+func (m *Member) chargeBlindAdds(q *reference.Request) (fits bool) {
+	union, s := m.srv.Checker.Charter(), q.Step
+	if !m.hasOlderRules() || s == nil || s.Txn == nil || !s.Prepare || union.Member(s.Txn.Client) == nil || union.Member(q.Client) == nil {
 		return true
 	}
-	firm := union.Member(s.Txn.Client).Firm
+	firm := union.Member(q.Client).Firm // who brings it, since the body's signature is not checked yet
 	sum := m.blindSums[firm]
 	for i := range s.Txn.Actions {
 		if a := &s.Txn.Actions[i]; a.BlindAmount() != 0 && union.ShardOf(a.Key) == m.shard && !union.May(s.Txn.Client, charter.Read, a.Key) {

@@ -181,9 +181,12 @@ func TestBlindCreditsStayFarFromOverflowUnderEarlierRules(t *testing.T) {
 			}
 			return err == nil
 		}
-		credits := 0
+		credits, before := 0, s.Epoch().Number
 		for isCredited(1 << 50) {
 			credits++
+		}
+		if s.Epoch().Number != before { // H3365
+			s.Error("the refusal has changed the epoch")
 		}
 		if credits < 100 || !isCredited(1000) {
 			s.Errorf("after %d huge credits, a small one is not made", credits)
