@@ -1381,7 +1381,7 @@ Under rules 3 `TestACommitThatIsHoursLateHidesNoChanges` shortens `history` afte
 
 ## A fourth review
 
-These are the verdicts of an independent, model-run review of the changes from 6e9c634d to 110ad67b. It went by the diff and the lists of names, and ran ten old forms against the new code.
+These are the verdicts of an independent, model-run review of the changes from 6e9c634d to e5d0ae95. It went by the diff and the lists of names, and ran ten old forms against the new code.
 
 **Weaker, and put back.**
 
@@ -1408,6 +1408,7 @@ The old forms of L641's and K9's tests pass.
 - K11's and K18's demand their fixes only under rules 4. The threat model has both rests.
 - The scenes with `backUpLongAfter` or dropped trails avoid a fix in order to reach their assertions. L1521 and L641 have their own tests.
 - The simulator's firms sign again, name tails and mark more lost disks, as an operator now must. Its books are judged in more runs.
+- `mixed-races` probes all accounts only after its races. Its author reports that a draft which did so during them failed, as H1502, which is open.
 - The plants for W2007 and W1222 were added and dropped, since [the simulator misses them](deals.md). Both bugs have unit tests.
 
 **As strict, or stricter.** All others, among them H1762's two and the check from outside. So are two earlier changes. `AwaitHome` in the scenes of package `backup` only ends their setup, before any fault.
