@@ -12,6 +12,6 @@ is complained of until it is prompt again. The comparison keeps overload from be
 
 **Rejected.** Adding late pings to lag, which is forgotten over ten minutes: four short pauses would then cost a server all its seats (arithmetic).
 
-**The limit.** Calls can fail for those 7 s. Over a third of the servers that are about equally slow are left to lag: see [H1287](bug-h1287-two-slow-firms.md).
+**The limit.** Calls can fail for those 7 s, so `TestASlowServerIsReplacedAsSoonAsADeadOne` is expected to fail. Over a third of the servers that are about equally slow are left to lag: see [H1287](bug-h1287-two-slow-firms.md).
 
 **Tests.** `TestAServerThatStuttersStaysOutUntilItIsWell`, `TestAServerWithASlowDiskStaysOutUntilItIsWell`, `TestAStallNowAndThenCostsNoSeat` and `TestAServerStuttersOnlyBesideFirmsThatDoNot`.

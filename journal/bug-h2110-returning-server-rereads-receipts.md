@@ -23,4 +23,4 @@
 
 So no pace holds it back, only the lack of processor time. With more fetches at once, up to 16% of the puts failed.
 
-**Test.** None. It needs real processors to be scarce, which the simulated clock does not model, and no run of real processes fails every time on any machine.
+**Test.** `TestAStarvedServerGetsItsSeatsBack` is expected to fail. It runs only with `LEDGERWATCH_STARVED=1` on one core, and so not in CI, as the outcome depends on that core's speed.
