@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -151,5 +152,65 @@ func (s *wideScene) expectToPass(t reference.Txn, shard charter.Shard, call func
 				})
 			})
 		}
+	}
+}
+
+// H3342.
+func TestWideReadersDoNotStarvePayments(t *testing.T) {
+	play(t, sim.Setting{Shards: 12, Rules: charter.FourthRules}, func(s *scene) { s.payAmongWideReaders(25 * time.Millisecond) })
+}
+
+// What is left of H3342.
+func TestWideReadersHaveNoDistantPaymentRefused(t *testing.T) {
+	knownbug.Open(t, "H3342", "payments are refused")
+	play(t, sim.Setting{Shards: 12, Rules: charter.FourthRules}, func(s *scene) { s.payAmongWideReaders(50 * time.Millisecond) })
+}
+
+// payAmongWideReaders has Bob keep four payments under way, each with a record, while Alice reads all accounts over and over. None may fail.
+func (s *scene) payAmongWideReaders(latency time.Duration) {
+	onAll := func(action session.Action) (t session.Txn) {
+		for i := range 24 {
+			action.Key = []byte("a" + strconv.Itoa(i))
+			t.Then = append(t.Then, action)
+		}
+		return t
+	}
+	accounts, chance := onAll(session.Action{Kind: reference.Put, Value: []byte("1000")}), rand.New(rand.NewPCG(s.seed, 0))
+	s.mustCommit(accounts)
+	s.SetLatency(latency)
+	end, running, made, refused := s.Wall().Add(15*second), 0, 0, 0
+	var repeat func(*session.Session, func() session.Txn)
+	repeat = func(c *session.Session, next func() session.Txn) {
+		txn := next()
+		running++
+		c.StartTxn(txn, 10*second, func(_ *session.TxnResult, err error) {
+			if txn.Writes() && err == nil {
+				made++
+			} else if txn.Writes() {
+				refused++
+			}
+			if running--; s.Wall().Before(end) {
+				repeat(c, next)
+			}
+		})
+	}
+	read := func() session.Txn { return onAll(session.Action{Kind: reference.Get}) }
+	pay := func() session.Txn {
+		pair, record := chance.Perm(len(accounts.Then)), strconv.AppendUint([]byte("paid/"), chance.Uint64(), 10)
+		return session.Txn{If: []session.Compare{{Key: record, Target: reference.FieldRevision}}, Then: []session.Action{
+			{Kind: reference.Add, Key: accounts.Then[pair[0]].Key, By: -1},
+			{Kind: reference.Add, Key: accounts.Then[pair[1]].Key, By: 1, Floor: reference.NoFloor},
+			{Kind: reference.Put, Key: record, Value: []byte("x")},
+		}}
+	}
+	for range 12 {
+		s.Do(alice, func(c *session.Session) { repeat(c, read) })
+	}
+	for range 4 {
+		s.Do(bob, func(c *session.Session) { repeat(c, pay) })
+	}
+	s.await("all have ended", 30*second, func() bool { return running == 0 })
+	if refused > 0 {
+		s.Errorf("%d of %d payments are refused", refused, made+refused)
 	}
 }
