@@ -19,4 +19,4 @@ Overflow then takes 64 restarts or new members. No server can see further back, 
 At first the leader dropped such steps in silence. An independent, model-run test of load showed that its followers then kept replacing it (H3365). Now a member refuses before it forwards.
 Honest credits meet the same bound, after about 140 of 10¹⁵ (H3363). That is the cost.
 
-**Tests.** `TestBlindCreditsStayFarFromOverflowUnderEarlierRules`, `TestWhatABlindClientMayAddDoesNotDependOnTheBalance`. `TestCreditsRevealNoBalanceUnderEarlierRules` is marked.
+**Tests.** `TestBlindCreditsStayFarFromOverflowUnderEarlierRules`, `TestWhatABlindClientMayAddDoesNotDependOnTheBalance`. `TestCreditsRevealNoBalanceUnderEarlierRules` is marked, as is `TestLargeHonestCreditsGoOnUnderEarlierRules` for H3363.

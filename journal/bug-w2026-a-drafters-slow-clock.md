@@ -24,7 +24,7 @@ Under earlier rules the commands refuse a lossy `recover` that is dated before i
 Now a leader gives a new era no time while [the union's](the-unions-time.md) is in doubt. The shard's transactions and listings wait meanwhile.
 
 **Earlier rules** have no room in the state for that time, and the commands' check fails if the members are gone. So each member refuses revisions below the first entry of the era that it has run, but at most those of the hour in which the `recover` could take effect.
-After two members have restarted or been replaced, more of that hour is thus "compacted" than need be.
+After two members have restarted or been replaced, more of that hour is thus "compacted" than need be ([H3368](bug-h3368-restarts-after-a-restore.md)).
 
 **What remains.** It takes a backdated `recover`, and also most clocks as slow after all servers were down, or a rogue that holds the base and leads.
 

@@ -28,7 +28,7 @@ type Client struct {
 
 // Start carries out any transaction that has passed its Check.
 func (c Client) Start(txn session.Txn, deadline time.Time, done func(*session.TxnResult, error)) {
-	if err := checkVersions(c.Charter(), txn.If); err != nil {
+	if err := checkVersions(c.Charter(), txn); err != nil {
 		done(nil, err)
 	} else if slices.ContainsFunc(txn.If, func(c session.Compare) bool { return c.Target == session.FieldValue }) {
 		newJudge(c, txn, deadline, done).begin()

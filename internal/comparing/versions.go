@@ -12,19 +12,28 @@ import (
 
 // checkVersions refuses a comparison that could hold for another value than its caller has read.
 // A key's versions come again after a restore under rules before 4. It is safe to ask whether the key exists, or to compare its revision too.
-func checkVersions(union *charter.Charter, compares []session.Compare) error {
-	for _, c := range compares {
+func checkVersions(union *charter.Charter, txn session.Txn) error {
+	for _, c := range txn.If {
 		if c.Target != reference.FieldVersion || c.Number <= 0 {
 			continue
 		}
-		isPinned := slices.ContainsFunc(compares, func(other session.Compare) bool {
+		isPinned := slices.ContainsFunc(txn.If, func(other session.Compare) bool {
 			return other.Target == reference.FieldRevision && other.Relation == reference.Equal && bytes.Equal(other.Key, c.Key)
 		})
 		if !isPinned && repeatsVersions(union, union.ShardOf(c.Key)) {
-			return fmt.Errorf("%w: the shard of %q was restored before rules 4, so its versions may repeat: compare its revision", session.ErrInvalid, c.Key)
+			return refuseVersion(txn, c.Key)
 		}
 	}
 	return nil
+}
+
+// refuseVersion does not say "no effect" of what may be a repeat, since no shard has looked for its memo.
+func refuseVersion(txn session.Txn, key []byte) error {
+	why := fmt.Sprintf("the shard of %q was restored before rules 4, so its versions may repeat: compare its revision", key)
+	if txn.IdempotencyKey != "" && (session.Writes(txn.Then) || session.Writes(txn.Else)) {
+		return fmt.Errorf("%w (%s. This copy did nothing, but an earlier one may have applied: read the record first)", session.ErrStaysUnknown, why)
+	}
+	return fmt.Errorf("%w: %s", session.ErrInvalid, why)
 }
 
 func repeatsVersions(union *charter.Charter, shard charter.Shard) bool {

@@ -214,3 +214,29 @@ func TestALateCoordinatorTearsNoPayment(t *testing.T) {
 		s.expectPaid(p, 0)
 	})
 }
+
+// W3367.
+func TestARepeatThatComparesAVersionIsNotCalledInvalidAfterARestore(t *testing.T) {
+	play(t, sim.Setting{Rules: thirdRules}, func(s *scene) {
+		key := []byte("bill")
+		s.put(alice, "bill", "due")
+		payment := session.Txn{
+			If:   []session.Compare{{Key: key, Target: reference.FieldVersion, Number: 1}},
+			Then: []session.Action{{Kind: reference.Put, Key: key, Value: []byte("paid")}}, IdempotencyKey: "once",
+		}
+		if r, err := s.compare(payment, 1, nil); err != nil || r.Branch != session.Then {
+			s.Fatalf("the first copy gives %+v, %v", r, err)
+		}
+		s.loseAllSince(func() { s.put(alice, "other", "lost") })
+		if _, err := s.compare(payment, 1, nil); !errors.Is(err, session.ErrStaysUnknown) || errors.Is(err, session.ErrInvalid) {
+			s.Error("the repeat gives", err)
+		}
+		payment.IdempotencyKey = ""
+		if _, err := s.compare(payment, 1, nil); !errors.Is(err, session.ErrInvalid) {
+			s.Error("without an idempotency key it gives", err)
+		}
+		if r, err := s.compare(session.Txn{Then: []session.Action{{Kind: reference.Get, Key: key}}}, 1, nil); err != nil || r.Effects[0].Version != 2 {
+			s.Errorf("the bill should be paid once: %+v, %v", r, err)
+		}
+	})
+}

@@ -1,0 +1,56 @@
+package scenariotest
+
+import (
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// H3368.
+func TestARestartAfterARestoreCompactsNothingUnderEarlierRules(t *testing.T) {
+	knownbug.Open(t, "H3368", "after the restarts: "+session.ErrCompacted.Error())
+	play(t, sim.Setting{Rules: thirdRules}, func(s *scene) {
+		s.loseAllSince(func() { s.put(alice, "k", "lost") })
+		s.put(alice, "k", "first")
+		s.awaitHome()
+		s.Wait(5 * second)
+		revision := s.put(alice, "k", "new")
+		s.expectListing(revision, "k=new")
+		s.Wait(90 * second)
+		s.Kill(servers...)
+		s.Start(servers...)
+		s.put(alice, "k", "newer")
+		if _, err := outcomeOf(s, s.Session(bob).Range, session.Range{Span: everything, Revision: revision}); err != nil {
+			s.Fatal("after the restarts:", err)
+		}
+		s.expectListing(revision, "k=new")
+	})
+}
+
+// H3363. The payee spends each credit, so its balance stays far from overflow.
+func TestLargeHonestCreditsGoOnUnderEarlierRules(t *testing.T) {
+	knownbug.Open(t, "H3363", "others: <nil>, "+session.ErrUnknown.Error())
+	playOn(t, sim.Setting{Rules: thirdRules, Shards: 1}, func(s *wideScene) {
+		const amount = 1 << 50
+		s.openAccounts("0", "drop")
+		payer, payee := union.FirmName(union.Member(alice).Firm), union.FirmName(union.Member(bob).Firm)
+		s.amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "drop", Read: []string{payee}, Write: []string{payee}, Credit: []string{payer}}}})
+		s.Wait(second)
+		credit := session.Txn{Then: []session.Action{{Kind: reference.Add, Key: []byte("drop"), By: amount, Floor: reference.NoFloor}}}
+		debit := session.Txn{Then: []session.Action{{Kind: reference.Add, Key: []byte("drop"), By: -amount}}}
+		for made := range 500 {
+			if r, err := s.beginTxn(credit)(); err != nil || r.Branch != session.Then {
+				s.Fatalf("an honest credit fails after %d others: %+v, %v", made, r, err)
+			}
+			isSpent := false
+			s.Do(bob, func(c *session.Session) {
+				c.StartTxn(debit, 5*second, func(r *session.TxnResult, err error) { isSpent = err == nil && r.Branch == session.Then })
+			})
+			s.await("the payee has spent it", 6*second, func() bool { return isSpent })
+		}
+	})
+}

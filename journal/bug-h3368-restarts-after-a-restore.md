@@ -1,0 +1,19 @@
+# H3368: restarts make revisions from after a restore "compacted"
+
+> **Current.** Open, for a restore before rules 4.
+
+**Found by** an independent, model-run test of load.
+
+**How it showed.** A revision that was written seconds after a restore was readable. After a rolling restart it got 410, and `export --since` failed. Nothing is lost.
+
+**Cause.** The fix of [W2026](bug-w2026-a-drafters-slow-clock.md) keeps the time of an era's first entry only in memory. A restarted member takes the first that it sees afterwards, up to an hour after the `recover`.
+
+These were weighed on paper, and none was built.
+
+| Option | Verdict |
+|---|---|
+| Trust the `recover`'s own time after a restart | W2026 returns |
+| Save the time in the member's row | 13fd760d could not read that row, and before rules 4 a firm may go back |
+| Save it apart, or find it in the ledger | Left to try. Neither helps a member that has filled since |
+
+**Test.** `TestARestartAfterARestoreCompactsNothingUnderEarlierRules` is marked.
