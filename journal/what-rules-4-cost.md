@@ -2,7 +2,7 @@
 
 > **Current.**
 
-At the peak, about 4% more of the servers' time, some 5 ms more at the median, and less room for a host that withholds time. At a light load, the first of the fixes cost nothing that we could measure. Each bug's entry has what its fix costs in availability.
+At the peak, about 5% more of the servers' time, and some 10 ms more at the median. At a light load, the first of the fixes cost nothing that we could measure. Each bug's entry has what its fix costs in availability.
 
 We ran `ledgerwatch-lab bench --duration 10s` on 32 idle cores, three times at each commit in turns, with 8 servers and 64 shards. No call failed.
 
@@ -45,3 +45,12 @@ A later comparison, by the same method, includes [the union's time](the-unions-t
 
 In the run that failed calls, the clients ran short of processor time, and took 3 GB against 1.1 otherwise.
 The first form of the rules for overload, at 723f9ceb, failed 260,161 and 96,061 calls on a quiet host, and was changed for that.
+
+Doubts have since [been bounded](bug-h2881-doubts-refuse-calls-at-the-peak.md). On a host that withheld almost nothing from it, 7aaf2884 then failed no call in three runs, and nor did 13fd760d in turns with it.
+
+| Measure | 13fd760d | 7aaf2884 |
+|---|--:|--:|
+| Servers' time for a call, µs | 92 to 97 | 98 to 99 |
+| Writes' median, ms | 21 to 30 | 31 to 34 |
+| Writes' p99, ms | 107 to 343 | 117 to 182 |
+| `audit_ratio`, % | 0.9 to 1.1 | 1.5 |
