@@ -135,7 +135,7 @@ But two signatures of three are not final, and the patches for that never conver
 
 **Checking and measuring**
 
-- [bug-k45-two-plants-go-unnoticed.md](bug-k45-two-plants-go-unnoticed.md): open; CI skips two planted bugs.
+- [bug-k45-two-plants-go-unnoticed.md](bug-k45-two-plants-go-unnoticed.md): two planted bugs needed new scenes.
 - [levelling-off.md](levelling-off.md): memory and disks over 100 minutes of a steady load.
 - [what-rules-4-cost.md](what-rules-4-cost.md): a light load, before and after the fixes since 13fd760d.
 - [crooked-gateways-and-wrong-clocks.md](crooked-gateways-and-wrong-clocks.md): payments beside a gateway that cheats and clocks that are wrong, and a judge of strict serializability.

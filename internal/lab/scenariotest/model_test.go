@@ -269,6 +269,25 @@ func TestNoRevisionComesAgainThoughEveryClockHasGoneBack(t *testing.T) {
 	})
 }
 
+// A server that has run on remembers the union's time. If none has, only the recovery's own time is later than the lost write.
+func TestNoRevisionComesAgainThoughEveryDiskAndClockHasGoneBack(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		backup := s.backUp(b)
+		s.Wait(time.Minute)
+		lost := s.put(bob, "k", "lost")
+		s.Kill(servers...)
+		for _, id := range servers {
+			s.SetClock(id, -30*time.Minute)
+		}
+		s.wipe(servers...)
+		s.StartOn(b, backup)
+		s.recoverAsAdvised()
+		if again := s.put(alice, "k", "unseen"); again <= lost {
+			s.Fatalf("the revision %d follows the lost one, %d", again, lost)
+		}
+	})
+}
+
 // A member with an old copy gets its seat back, and cannot yet fetch what it has missed. Then the other two lose their disks.
 func TestAStandInKeepsItsLedgerUntilAnOldCopyHasReachedTheBase(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {

@@ -1,10 +1,12 @@
 package scenariotest
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -44,6 +46,28 @@ func TestAWatchFromAPutsRevisionHasEveryLaterWrite(t *testing.T) {
 		began := s.Wall()
 		if s.watch(w.After + uint64(time.Hour)); s.Wall().Sub(began) > second {
 			s.Errorf("a watch of the future took %v to begin", s.Wall().Sub(began))
+		}
+	})
+}
+
+// A transaction has the revision of its latest shard, which the others' clocks may not have reached.
+func TestAPutFollowsATransactionThatItsShardsClockHasNotReached(t *testing.T) {
+	play(t, sim.Setting{Shards: 2}, func(s *scene) {
+		s.Mislead(s.Charter().Home(0)[0], 100*time.Millisecond)
+		s.Wait(2 * second)
+		putOn := func(shard charter.Shard) session.Action {
+			return session.Action{Kind: reference.Put, Key: []byte(referencetest.Key(s.Charter(), shard, "deal"))}
+		}
+		answer := s.beginTxn(session.Txn{Then: []session.Action{putOn(0), putOn(1)}})
+		s.await("it is prepared", second, func() bool { return s.HasLocks(0) })
+		s.await("it is committed", second, func() bool { return !s.HasLocks(0) })
+		later, failure := s.beginTxn(session.Txn{Then: []session.Action{putOn(0)}})()
+		first, err := answer()
+		if err := errors.Join(err, failure); err != nil {
+			s.Fatal(err)
+		}
+		if later.Revision <= first.Revision {
+			s.Fatalf("the revision %d follows the transaction's, %d", later.Revision, first.Revision)
 		}
 	})
 }

@@ -15,7 +15,6 @@ import (
 	"strings"
 	"testing"
 
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
@@ -82,9 +81,6 @@ func plantedSources(t *testing.T) map[string]string {
 
 func TestPlantsFitTheSource(t *testing.T) { plantedSources(t) }
 
-// unnoticed names the plants that are expected to fail (journal/bug-k45-two-plants-go-unnoticed.md).
-var unnoticed = []string{"era-entry", "raise-clock"}
-
 // TestPlantedBugsAreNoticed shows that the oracle can still fail. It runs each plant's scenario, or else seeds until one breaks a promise.
 // It is off by default, as it takes minutes. Turn it on after a change to the simulator (journal/third-simulator.md).
 func TestPlantedBugsAreNoticed(t *testing.T) {
@@ -92,9 +88,6 @@ func TestPlantedBugsAreNoticed(t *testing.T) {
 	lab, scenarios := buildPlanted(t, "./cmd/ledgerwatch-lab", "build"), buildPlanted(t, "./internal/lab/scenariotest", "test", "-c", "-vet=off")
 	for _, p := range plants {
 		t.Run(p.name, func(t *testing.T) {
-			if slices.Contains(unnoticed, p.name) && os.Getenv(knownbug.Variable) != "fail" {
-				t.Skip("known bug K45: this plant goes unnoticed")
-			}
 			if t.Parallel(); p.scenario == "" {
 				expectNoticed(t, lab, p)
 			} else {

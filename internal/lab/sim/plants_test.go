@@ -73,7 +73,7 @@ var plants = []plant{
 	aimed("stand-in-receipt", "TestBesideAStandInOnlyWhatHasAReceiptIsReadDirectly", never(answer, "«receipts < 2»")),
 
 	// Transactions.
-	paying("raise-clock", never("reference/commit.go", "if «t.State == Committed» {")),
+	aimed("raise-clock", "TestAPutFollowsATransactionThatItsShardsClockHasNotReached", never("reference/commit.go", "if «t.State == Committed» {")),
 	paying("no-timeout", edit{"reference/commit.go", "if «t.State == Forgotten» {", "(BUG && m.header.clock > t.Txn.Deadline || ", ")"}),
 	paying("locks", never("reference/prepare.go", "«!k.state.Mode.Admits(k.Mode)»")),
 	paying("reserve", always("reference/adds.go", "«worst+add.By >= floor»")),
@@ -164,6 +164,6 @@ var plants = []plant{
 	aimed("full-truncates", "TestAnAbsentMemberAndItsStandInHaveEveryWriteBetweenThem",
 		before(filler, "f.tidyAt = now + tickEvery", "m.copy.Truncate(reference.TimeOf(m.srv.Wall().Add(-limits.Retention)))"),
 		before("internal/store/roots.go", "limit := min(c.stored.Index,", "if c.stored.Index == 0 && c.final.Index > c.top().after.Index { c.top().after = c.final.Point; c.touch() }")),
-	aimed("era-entry", "TestNoRevisionComesAgainThoughEveryClockHasGoneBack",
+	aimed("era-entry", "TestNoRevisionComesAgainThoughEveryDiskAndClockHasGoneBack",
 		before("reference/machine.go", "h.era, h.clock = era,", "h.era = era; return")),
 }
