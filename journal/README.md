@@ -450,7 +450,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l3322-succeed-refused-an-evicted-backup.md](bug-l3322-succeed-refused-an-evicted-backup.md): `charter succeed` refused an evicted server's backup.
 - [bug-w3160-a-false-warning-of-revival.md](bug-w3160-a-false-warning-of-revival.md): `charter disks` said that writes may return, though none had been given up.
 - [bug-l3161-a-late-recover-hid-a-restore.md](bug-l3161-a-late-recover-hid-a-restore.md): an unused `recover` let a late disk drop the last trace of a write.
-- [bug-l3323-a-proposal-that-cannot-be-recalled.md](bug-l3323-a-proposal-that-cannot-be-recalled.md): an era begins beside a better disk, if the council had its proposal already.
+- [bug-l3323-a-proposal-that-cannot-be-recalled.md](bug-l3323-a-proposal-that-cannot-be-recalled.md): an era began beside a better disk, if the council had its proposal already.
 - [bug-l3021-an-earlier-eras-backup-overrun.md](bug-l3021-an-earlier-eras-backup-overrun.md): a backup from before another `recover` held no restore up.
 - [bug-l3022-a-drained-servers-disk-overrun.md](bug-l3022-a-drained-servers-disk-overrun.md): a drained server's disk held no restore up.
 - [bug-l2961-a-restart-forgets-a-survivor.md](bug-l2961-a-restart-forgets-a-survivor.md): after a restart, a `recover` no longer waited for its survivor.

@@ -33,7 +33,7 @@ So a restore cannot wait for ever among honest servers: whatever holds it up eit
   No time-out can, as [L61](bug-l61-a-receipt-without-records.md) argues. A server that is stuck in starting holds it up too, until it is stopped.
 - If a signed proposal reaches the council after the first server has fetched more, that copy freezes. A second `recover` then begins from it, and loses nothing.
 
-**What remains.** A disk that starts after the last round has asked it is too late, [however long the council then takes](bug-l3323-a-proposal-that-cannot-be-recalled.md). Its copy freezes, and `status` says so. A first server that runs 13fd760d takes no census.
+**What remains.** A disk that starts after the last round has asked it is too late. That round [follows the council's decision](bug-l3323-a-proposal-that-cannot-be-recalled.md). Its copy freezes, and `status` says so. A first server that runs 13fd760d takes no census.
 
 **Tests.** `TestSequencesOfDisastersOverrunNoDiskThatTurnsUp` drains servers, and starts backups and disks of any age before or after a restore is signed. Over ten of its first 66 seeds lost a write before, and none of 606 does now.
 `TestABetterDiskOvertakesARestoreThatIsSigned` fails without point 5. On real processes, 2,000 shards were restored twice in a row, and a drained server that ran 13fd760d held a restore up.

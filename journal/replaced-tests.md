@@ -1413,3 +1413,5 @@ The old forms of L641's and K9's tests pass.
 
 **As strict, or stricter.** All others, among them H1762's two and the check from outside. So are two earlier changes. `AwaitHome` in the scenes of package `backup` only ends their setup, before any fault.
 The amendment in `TestOneServersAbsenceHandsNoShardToFastClocks` adds a step before the same assertion, and a shard's clock never goes back, so an earlier leap would still show.
+
+**L3323, by its author.** The marked test demanded that the council certify no era. A block cannot be recalled, so its successor of the same name demands that the era answer no call, and that every write is then read back.

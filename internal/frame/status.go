@@ -90,6 +90,10 @@ type SeatStatus struct {
 	// AtEraBase says that it could begin again where the firms began the present era, and GivesEraBase that it is frozen, and can supply an empty server with that.
 	AtEraBase    bool `json:",omitempty"`
 	GivesEraBase bool `json:",omitempty"`
+	// HoldsBack says that this member has not opened the era's first epoch, as it has yet to see that no disk has more than the base.
+	HoldsBack bool `json:",omitempty"`
+	// HeldEra is given in that epoch, with AtEraBase. It is the era of the newest receipt for which the server has the records.
+	HeldEra *int `json:",omitempty"`
 	// Stamp changes with the copy. Exhausted has the Stamp of each server that has answered this one in full, and has had nothing more for it.
 	Stamp     uint64                `json:",omitempty"`
 	Exhausted map[charter.ID]uint64 `json:",omitempty"`

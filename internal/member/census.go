@@ -48,7 +48,7 @@ func newCensus(m *Member) *census {
 }
 
 func (c *census) await(id charter.ID) {
-	c.awaitedUntil[id] = c.m.srv.Now() + max(c.m.standing.restores.Lease, survivorReturnsIn)
+	c.awaitedUntil[id] = c.m.srv.Now() + max(c.m.standing.examined().Lease, survivorReturnsIn)
 }
 
 // step reports whether the era may begin: the last round was asked after the wait was over, and nobody is awaited.
@@ -66,7 +66,7 @@ func (c *census) step(r *charter.Recovery, isWaitOver bool) (isClear bool) {
 	return isWaitOver && isCurrent && c.awaited == nil
 }
 
-func (c *census) isUnderWay() bool { return c.isAsking && c.restores == c.m.standing.restores }
+func (c *census) isUnderWay() bool { return c.isAsking && c.restores == c.m.standing.examined() }
 
 // mayYetAnswer reports whether the round should go on for a server's sake. One that sends no pings may be starting.
 func (c *census) mayYetAnswer(id charter.ID) bool {
@@ -92,7 +92,7 @@ func (c *census) judge() {
 	for _, id := range union.Servers() {
 		a, hasAnswered := c.accounts[id]
 		switch peer := m.srv.Peers.Find(id); {
-		case !m.srv.heeds(id):
+		case !m.srv.heeds(id), hasAnswered && m.epoch.Seats.Has(id) && c.isMerelyBehind(a.Seat):
 		case hasAnswered:
 			accounts = append(accounts, a.Account)
 		case peer != nil && !peer.IsSilent(now): // it runs, and its answer is late
@@ -104,8 +104,8 @@ func (c *census) judge() {
 	}
 	left := ranking.Survey{Shard: m.shard, Epoch: m.epoch.Number, Era: m.epoch.Era, Members: m.epoch.Seats.Servers()}
 	left.Rank(m.srv.Checker, accounts)
-	for _, o := range left.Objections(union, reference.Point{Index: c.restores.BaseIndex, Hash: c.restores.BaseHash}) {
-		c.await(o.Server)
+	for _, id := range c.objectedFor(left) {
+		c.await(id)
 	}
 	if awaited := slices.Sorted(maps.Keys(c.awaitedUntil)); !slices.Equal(awaited, c.awaited) {
 		c.awaited = awaited
@@ -114,6 +114,21 @@ func (c *census) judge() {
 	clear(c.accounts)
 	c.isAsking, c.askedAt, c.judged = false, 0, c.askedAt
 	c.nextAt = now + censusEvery + censusEach*time.Duration(len(union.Servers()))
+}
+
+// isMerelyBehind reports whether a member has yet to hear that the era is certified, and says that its ledger is no longer than the base.
+func (c *census) isMerelyBehind(seat *frame.SeatStatus) bool {
+	return c.restores.Era == c.m.epoch.Era && seat != nil && seat.Epoch == c.restores.Epoch && seat.End <= c.restores.BaseIndex
+}
+
+func (c *census) objectedFor(left ranking.Survey) (servers []charter.ID) {
+	if c.restores.Era == left.Era {
+		return left.AwaitedToOpen()
+	}
+	for _, o := range left.Objections(c.m.srv.Checker.Charter(), reference.Point{Index: c.restores.BaseIndex, Hash: c.restores.BaseHash}) {
+		servers = append(servers, o.Server)
+	}
+	return servers
 }
 
 // hear takes an answer, even one that is late for its round.

@@ -26,9 +26,15 @@ func (s *standing) restoration() *charter.Recovery {
 // heedRestore stops a member whose epoch the firms have given up. It does not ask whether that has lapsed or been replaced, as the era may have begun unseen.
 func (s *standing) heedRestore() {
 	m := s.m
-	if (m.state == Joining || m.state == Open) && closing.FirstRestore(m.srv.Checker.Charter(), &m.epoch.Epoch) != nil {
+	if !m.isSeated() || closing.FirstRestore(m.srv.Checker.Charter(), &m.epoch.Epoch) == nil {
+		return
+	}
+	if m.state != Stopped {
 		m.stop()
 		s.sawStop, s.isAlone = true, true
+	}
+	if s.isHeldBack() {
+		m.state = Lost
 	}
 }
 
@@ -77,9 +83,17 @@ func (s *standing) restore(r *charter.Recovery, now time.Duration) {
 	}
 }
 
+// examined returns the `recover` for which it would take a census, or nil.
+func (s *standing) examined() *charter.Recovery {
+	if s.isHeldBack() && s.m.isSeated() {
+		return s.toOpen
+	}
+	return s.restores
+}
+
 // awaited returns the servers for which this one holds a `recover` up.
 func (s *standing) awaited() []charter.ID {
-	if s.census == nil || s.census.restores != s.restores {
+	if s.census == nil || s.census.restores != s.examined() {
 		return nil
 	}
 	return s.census.awaited

@@ -29,13 +29,16 @@ func (m *Member) Describe(status *frame.Status, withRemains bool) {
 		// One that is still catching up shows none, so that nobody is advised to give up what it is about to have.
 		// One that is joining will either open or stop.
 		isBehind := m.lacksBase() || m.state != Frozen && seat.Filling && !seat.Full
-		isAdvancing := isBehind && !m.filler.hasAskedAll() && !m.standing.hasSignedBase() || m.state == Joining || m.mayYetFreeze() || m.tracker.mayYetFind(now)
+		isAdvancing := isBehind && !m.filler.hasAskedAll() && !m.standing.hasSignedBase() || m.state == Joining && !m.standing.isHeldBack() || m.mayYetFreeze() || m.tracker.mayYetFind(now)
 		seat.LacksBase = m.lacksBase() && !isAdvancing
 		seat.SeeksBase = m.isSeated() && !m.hasBase() && !seat.LacksBase
 		seat.Final, seat.HasEntries = m.copy.Final().Index, !m.copy.MayBeginAt(reference.Point{})
 		seat.Stamp, seat.Exhausted = m.stamp(), maps.Clone(m.filler.exhausted())
 		seat.AtEraBase, seat.GivesEraBase = m.copy.MayBeginAt(m.eraBase()), m.rewound().Index > 0
-		seat.Awaits = m.standing.awaited()
+		seat.Awaits, seat.HoldsBack = m.standing.awaited(), m.standing.isHeldBack()
+		if seat.AtEraBase && m.epoch.Base == m.eraBase() && m.copy.HeldIndex() > 0 {
+			seat.HeldEra = new(eraOf(m.copy.Held()))
+		}
 		seat.HasReceipt = m.copy.HeldIndex() > 0 || len(held(m.copy, m.epoch)) > 0
 		if withRemains && hasRoomForRemains(status) && !isAdvancing {
 			seat.Receipt, seat.Tail, seat.Trail = held(m.copy, m.epoch), m.shownTail(), m.tracker.shown()

@@ -67,6 +67,9 @@ func (d Disk) isFrozen() bool { return d.State == frame.SeatFrozen }
 // sources returns the disks from which an era could begin. A frozen one counts unless another has come as far as the present era:
 // it has writes that were given up, but may have the last of those that were kept.
 func (v Survey) sources() []Disk {
+	if overrun := v.Overrun(); len(overrun) > 0 {
+		return overrun
+	}
 	hasEra := slices.ContainsFunc(v.Disks, func(d Disk) bool { return !d.isFrozen() && d.Base.Era >= v.Era && d.Base.Index > 0 })
 	return slices.DeleteFunc(slices.Clone(v.Disks), func(d Disk) bool { return d.isFrozen() && (hasEra || d.Base.Index == 0) })
 }
@@ -86,8 +89,11 @@ func (v Survey) GoesFurther(d Disk) bool {
 	return d.End > best.Base.Index || d.final > best.Receipt.Index
 }
 
-// Closers returns the disks of the members that could close the epoch.
+// Closers returns the disks of the members that could close the epoch. None should, if the era would then overrun a disk.
 func (v Survey) Closers() []Disk {
+	if len(v.Overrun()) > 0 {
+		return nil
+	}
 	return slices.DeleteFunc(slices.Clone(v.Disks), func(d Disk) bool {
 		return !slices.Contains(v.Members[:], d.Server) || d.State == frame.SeatLost || d.isFrozen()
 	})
@@ -129,6 +135,9 @@ func (v Survey) IsBehind(d Disk) bool {
 // Ungathered objects for each ledger that goes on beyond the best base, while a server that could use more has yet to learn that there is no more to be had of it.
 // No time that passes ends the wait, since a slow server and an empty one are alike until it answers.
 func (v Survey) Ungathered(c *charter.Charter) (list []Objection) {
+	if len(v.Overrun()) > 0 { // nobody fetches an earlier era's ledger any more
+		return nil
+	}
 	v.Disks = slices.DeleteFunc(slices.Clone(v.Disks), Disk.isFrozen)
 	best := v.Best()
 	for _, d := range v.Disks {

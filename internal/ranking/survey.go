@@ -42,7 +42,11 @@ type Disk struct {
 	isStranded bool
 	// hasAll says that it is a full member with its own disk, which needs nothing from others.
 	hasAll bool
+	// isOverrun says that it has writes which the era lacks, and that the era has yet to serve.
+	isOverrun bool
 	// For the rest see [frame.SeatStatus].
+	holdsBack                          bool
+	heldEra                            *int
 	isFilling, atEraBase, givesEraBase bool
 	stamp                              uint64
 	exhausted                          map[charter.ID]uint64
@@ -81,8 +85,9 @@ func (v *Survey) Rank(c *charter.Checker, accounts []Account) {
 			v.Disks[i].Base = start
 		}
 	}
+	v.findOverrun(c.Charter())
 	slices.SortStableFunc(v.Disks, func(a, b Disk) int { return b.Base.Compare(a.Base) })
-	if best, r := v.Best(), c.Charter().Recovery(v.Shard, v.Era); r != nil && best.givesEraBase && best.Base.Era < v.Era { // an empty server is about to have a base that revives nothing
+	if best, r := v.Best(), c.Charter().Recovery(v.Shard, v.Era); r != nil && best.givesEraBase && !best.isOverrun && best.Base.Era < v.Era { // an empty server is about to have a base that revives nothing
 		for i, d := range v.Disks {
 			follows := d.isFilling && !d.isFrozen() && (d.State == frame.SeatLost || !slices.Contains(v.Members[:], d.Server))
 			v.Disks[i].Unshown = d.Unshown || follows && d.Receipt.Index == 0 && (d.End == 0 || d.End == r.BaseIndex)
@@ -110,6 +115,7 @@ func (v *Survey) open(c *charter.Checker, a Account) Disk {
 	}
 	if seat.Epoch == v.Epoch {
 		d.atEraBase, d.givesEraBase = seat.AtEraBase, seat.GivesEraBase
+		d.holdsBack, d.heldEra = isMember && seat.HoldsBack, seat.HeldEra
 	}
 	d.isStranded = isMember && seat.LacksBase && seat.State != frame.SeatLost
 	d.hasAll = isMember && seat.Full && seat.State != frame.SeatLost && !d.isStranded

@@ -22,7 +22,7 @@ func (s *Session) FearsDisaster() bool {
 			continue
 		}
 		for _, seat := range p.status.Seats {
-			if seat.State == seatLost || seat.State == seatFrozen {
+			if seat.State == seatLost || seat.State == seatFrozen || seat.HoldsBack {
 				return true
 			} else if seat.Stalled > 0 && !seat.Full {
 				stalledStandIns[seat.Shard]++
@@ -46,7 +46,11 @@ func (s *Session) FearsDisaster() bool {
 // mayNeedRescue reports whether a shard has stopped in a way for which the firms may have to sign a `recover`.
 // Beside a lost disk a rogue can stop it while it answers, and so chooses the cause that is shown.
 func (v *survey) mayNeedRescue(h *ShardStatus) bool {
-	return slices.Contains([]Cause{GoneBack, Frozen, MembersAway}, h.Cause) || !h.Serving && (v.lost(h) != nil || v.hasOnlyStandIns(h))
+	return slices.Contains([]Cause{GoneBack, Frozen, MembersAway}, h.Cause) || !h.Serving && (v.lost(h) != nil || v.hasOnlyStandIns(h) || v.isHeldBack(h))
+}
+
+func (v *survey) isHeldBack(h *ShardStatus) bool {
+	return v.where(h.Members[:], func(r *report) bool { return r.seat(h.Shard).HoldsBack }) != nil
 }
 
 // hasOnlyStandIns reports whether two or three members answer that have their disks, and none has the records. A survivor leaves such a pair, and a successor begins so.

@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/closing"
+	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -103,6 +104,14 @@ func (p *rescue) awaitedRestore() *charter.Recovery {
 	return r
 }
 
+// heldBack returns the `recover` that has begun the epoch, if its members have yet to open that, or nil.
+func (p *rescue) heldBack() *charter.Recovery {
+	if !p.left().IsHeldBack() {
+		return nil
+	}
+	return ranking.RestoreBefore(p.charter, p.Shard, p.Era, p.Epoch)
+}
+
 // holdingUp returns a server for which those that a `recover` names are waiting, or 0.
 func (p *rescue) holdingUp(r *charter.Recovery) charter.ID {
 	var awaited []charter.ID
@@ -112,6 +121,11 @@ func (p *rescue) holdingUp(r *charter.Recovery) charter.ID {
 		}
 	}
 	awaited = slices.DeleteFunc(awaited, func(id charter.ID) bool { return !p.charter.Is(id, charter.Server) })
+	if overrun := p.left().Overrun(); r.Era == p.Era && len(overrun) > 0 {
+		return overrun[0].Server
+	} else if r.Era == p.Era {
+		return cmp.Or(awaited...)
+	}
 	return cmp.Or(p.survivor(), cmp.Or(awaited...))
 }
 
@@ -123,7 +137,7 @@ func (s *Status) explainRestores(c *charter.Charter) {
 			continue
 		}
 		p := s.rescue(c, *h, nil)
-		if r := p.restore(); r != nil && p.holdingUp(r) != 0 {
+		if r := cmp.Or(p.restore(), p.heldBack()); r != nil && p.holdingUp(r) != 0 {
 			h.Reason = fmt.Sprintf("amendment %d waits, since %s says that it has survived: sign any newer `recover` that `ledgerwatch charter disks` prints, and evict it only to give its writes up. Otherwise %s", r.Era, c.Called(p.holdingUp(r)), h.Reason)
 			continue
 		}

@@ -47,20 +47,3 @@ func TestASuccessorGoesBackWithinItsBackupsLedger(t *testing.T) {
 		}
 	})
 }
-
-func TestNoEraBeginsOnAProposalFromBeforeABetterDiskStarted(t *testing.T) {
-	knownbug.Open(t, "L3323", "the era has begun beside a better disk")
-	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
-		s.isBeyondPromise = true
-		backup := s.backUp(a)
-		s.wipe(a, b, c)
-		held := s.holdProposals()
-		s.amend(s.emptying())
-		s.await("the epoch is signed", 10*second, func() bool { return *held != nil })
-		s.StartOn(a, backup)
-		s.Wait(12 * second)
-		s.Tamper(nil)
-		s.Send(x, union.Councillors()[0], *held)
-		s.expectEraToStay()
-	})
-}
