@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/charter"
@@ -105,6 +106,11 @@ func recordSigning(keyPath string, next *charter.Charter, insteadOf string) erro
 	if err != nil {
 		return err
 	}
+	turn := flock.New(keyPath, flock.SetFlag(os.O_RDONLY)) // the record is replaced, so it cannot bear the lock itself
+	if err := turn.Lock(); err != nil {
+		return fmt.Errorf("cannot lock the key, so another signing might pass unnoticed: %w", err)
+	}
+	defer turn.Close()
 	path := keyPath + ".signed"
 	record, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
