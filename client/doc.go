@@ -3,6 +3,7 @@
 // A [Client] routes each operation to its shard's leader, batches and pipelines whatever is under way, signs writes,
 // and retries safely. It accepts a result only if all three members of the shard, which are of three firms, have
 // signed for its entry, and at least two for the result. So every result is final.
+// Listings, watches and reads at a revision are signed by two members.
 // It needs the union's charter and a client key that the charter names: see
 // [ReadConfig] and [Open]. Open one, and share it between goroutines. It follows amendments and changes of members by itself.
 //
@@ -25,7 +26,7 @@
 //
 //   - [ErrInvalid]: no server would take the operation. The message says why.
 //   - [ErrRefused]: it had no effect, and never will. A write is refused only if it never left the client,
-//     or if the shard has signed that it is [ErrDenied] or [ErrReused].
+//     or if a shard has signed that it does not apply, as for [ErrDenied], [ErrReused] or an aborted transaction.
 //   - [ErrUnknown]: the write may have taken effect, or may yet. The client's own
 //     retries never apply a write twice, but a new call is a new write. So repeat
 //     it only if it has a condition or an IdempotencyKey.
@@ -35,5 +36,6 @@
 // A program that may have to show what it was told keeps the Result's Receipt, which ledgerwatch-verify checks offline.
 //
 // If a shard loses so many disks that it goes back behind what the client was told, its operations fail
-// with [ErrGoneBack] until the firms sign a `recover`. [Client.Status] lists it. With a Dir that outlasts a restart.
+// with [ErrGoneBack] until the firms sign a `recover`. [Client.Status] lists it. Give the [Config] a Dir, so that
+// the client still notices after a restart.
 package client

@@ -618,6 +618,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l563-ledger-shown-to-outsiders.md](bug-l563-ledger-shown-to-outsiders.md): a member that was cut off showed its ledger to any possible stand-in. Fixed under rules 4, but for a successor union.
 - [bug-h2760-h2761-one-signer-ends-an-audit.md](bug-h2760-h2761-one-signer-ends-an-audit.md): a receipt got no verdict if one signer lacked the ledger, though the others had it.
 - [bug-h2331-era-base-at-the-last-receipt.md](bug-h2331-era-base-at-the-last-receipt.md): `status` advised a second `recover` that was not needed.
+- [bug-a3440-two-signings-at-once.md](bug-a3440-two-signings-at-once.md): two runs of `charter sign` at once signed rival amendments.
+- [bug-w3500-a-cause-that-was-not-described.md](bug-w3500-a-cause-that-was-not-described.md): the API's description lacked the cause `frozen`.
 
 ## Superseded entries
 

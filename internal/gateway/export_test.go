@@ -29,3 +29,5 @@ var StatusOf = statusOf
 
 // Methods returns those of etcd's API that have one request, in order.
 func (g *Gateway) Methods() []string { return slices.Sorted(maps.Keys(g.etcdServer().Methods)) }
+
+var Causes = causes

@@ -30,7 +30,7 @@ paths:
         schema: {type: string, minLength: 1}
       - name: If-Match
         in: header
-        description: Only if the key is at this one revision.
+        description: Only if the key is at this one revision. A delete's revision plus 2^61 means untouched since that delete, and 2^61 alone never written.
         schema: {type: string, example: '"17"'}
       - name: If-None-Match
         in: header
@@ -341,7 +341,7 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "403": {$ref: "#/components/responses/Invalid"}
         "409":
-          description: The firms have signed another amendment with the same number, or a server is not ready for the rules that this one sets.
+          description: The firms have signed another amendment with the same number, or the union is not ready for this one, as `ledgerwatch charter publish` would say.
           content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "411": {$ref: "#/components/responses/Invalid"}
         "415": {$ref: "#/components/responses/Invalid"}
@@ -476,7 +476,7 @@ components:
       description: The charter's access rules do not let this gateway's client do that, or the `Host` is not served.
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Refused:
-      description: It had no effect, and may be sent again. A write is refused only if it never left the gateway.
+      description: This copy of the request had no effect, and never will. It may be sent again.
       headers:
         Retry-After: {required: true, schema: {type: integer}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -511,7 +511,7 @@ components:
         deleted: {type: boolean, description: Only in a watch.}
         revision: {$ref: "#/components/schemas/Revision"}
         create_revision: {$ref: "#/components/schemas/Revision"}
-        version: {type: integer, description: The number of writes since the key was created.}
+        version: {type: integer, description: "The number of writes since the key was created. Under rules 4 it leaps at the first put after a restore."}
         writer: {type: string, description: The client that signed this write.}
     Listing:
       type: object
@@ -678,7 +678,7 @@ components:
       description: The shards that do not serve for one reason.
       required: [cause, reason, shards]
       properties:
-        cause: {type: string, enum: [gone back, disks lost, members away, no council, no third firm, cut off, filling, changing, slow]}
+        cause: {type: string, enum: [gone back, frozen, disks lost, members away, no council, no third firm, cut off, filling, changing, slow]}
         reason: {type: string, description: "In words, with the remedy. Commands are in backquotes."}
         shards: {type: array, items: {type: integer}}
     Duty:

@@ -14,6 +14,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers"
 
+	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway"
 )
 
@@ -90,5 +91,13 @@ func TestTheOpenAPIFileDescribesEveryRoute(t *testing.T) {
 	for _, route := range d.Routes() {
 		method, path, _ := strings.Cut(route, " ")
 		d.send(method, strings.NewReplacer("{$}", "", "{id}", "none", "{file}", "main.js").Replace(path), nil)
+	}
+}
+
+// W3500. A client that is generated from the file refuses a status with a cause that it lacks.
+func TestEveryCauseOfAStoppageIsDescribed(t *testing.T) {
+	listed := described().Components.Schemas["Stoppage"].Value.Properties["cause"].Value.Enum
+	if !slices.EqualFunc(listed, gateway.Causes, func(a any, b client.Cause) bool { return a == string(b) }) {
+		t.Errorf("openapi.yaml has the causes %q, and the gateway gives %q", listed, gateway.Causes)
 	}
 }

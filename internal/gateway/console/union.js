@@ -15,7 +15,7 @@ const kinds = {
   cleared: ["trusted", "Challenge, since answered"],
 };
 const causes = {
-  "gone back": "Gone back", "disks lost": "Disks lost", "members away": "Members away", "no council": "No council", "no third firm": "No third firm",
+  "gone back": "Gone back", frozen: "Frozen", "disks lost": "Disks lost", "members away": "Members away", "no council": "No council", "no third firm": "No third firm",
   "cut off": "Cut off", filling: "Waiting for records", changing: "Between epochs", slow: "Slow",
 };
 const passing = ["filling", "changing", "slow"]; // causes that end by themselves
