@@ -148,3 +148,52 @@ func TestAKeptAnswerDoesNotTimeOutButCanBeCancelled(t *testing.T) {
 		t.Error("the answer to a cancelled fetch is still kept")
 	}
 }
+
+// K43. A rogue on real processes reaches only some of a server's shards at one time. This one supplies all of them in turn, and finishes none.
+func TestOneSourceFillsNoMoreThanItsBoundInAllShardsTogether(t *testing.T) {
+	const shards, length = 256, 8
+	type hoard struct {
+		line
+		*fetch.Fetcher
+		entries []*reference.Entry
+		given   int
+	}
+	heavy := slices.Repeat([]referencetest.Call{referencetest.NewClient(union, "c1", 1).Put("k", strings.Repeat("a", reference.MaxValue))}, 4)
+	pool, hoards := fetch.NewPool(1<<20, 0), make([]hoard, shards)
+	for i := range hoards {
+		h, l := &hoards[i], referencetest.Ledger{Charter: union, Shard: charter.Shard(i)}
+		for range length {
+			h.entries = append(h.entries, l.Append(1, heavy...))
+		}
+		h.Fetcher = fetch.New(&h.line, pool, l.Shard)
+		h.Entries(fetch.Source{Server: source.Server, Urgent: true}, fetch.Stretch{To: l.Head}, func([]*reference.Entry, bool) {})
+	}
+	held, most := 0, 0
+	for range length - 1 {
+		for i := range hoards {
+			if h := &hoards[i]; h.IsBusy() {
+				e := h.entries[h.want.To.Index-1]
+				h.Take(source.Server, &frame.Supply{ID: h.want.ID, Entries: []*reference.Entry{e}})
+				held, h.given = held+fetch.Weight(e), h.given+fetch.Weight(e)
+				if !h.IsBusy() {
+					held -= h.given
+				}
+				most = max(most, held)
+			}
+		}
+	}
+	if most > fetch.MaxBytes || most < fetch.MaxBytes*9/10 {
+		t.Errorf("the fetches have held %d MiB, and should come close to %d", most>>20, fetch.MaxBytes>>20)
+	}
+
+	supplier, entries := ledger(t, "b")
+	host, honest, isWhole := new(line), fetch.Source{Server: source.Server + 1}, false
+	f := fetch.New(host, pool, 0)
+	f.Entries(honest, fetch.Stretch{To: entries[len(entries)-1].Point()}, func(_ []*reference.Entry, ok bool) { isWhole = ok })
+	for f.IsBusy() {
+		f.Take(honest.Server, fetch.Supply(supplier, host.want))
+	}
+	if !isWhole {
+		t.Error("the rogue has left no room for an honest source")
+	}
+}

@@ -61,8 +61,13 @@ func drawFrom(seed uint64) func(string, int, int) []uint64 {
 }
 
 func tryFalseState(t failer, rules uint16, draw func(name string, least, most int) []uint64, then ...func(*scheme, store.Final)) {
+	trySchemes(func(past []uint64) *scheme { return newScheme(t, rules).live(past) }, draw, then...)
+}
+
+// trySchemes takes a function that gives the same scheme for the same past.
+func trySchemes(after func(past []uint64) *scheme, draw func(name string, least, most int) []uint64, then ...func(*scheme, store.Final)) {
 	past, edits, future := draw("past", 12, 30), draw("edits", 1, 5), draw("future", 12, 30)
-	s, twin := newScheme(t, rules, past), newScheme(t, rules, past)
+	s, twin := after(past), after(past)
 	twin.Wait(time.Minute)
 	for _, seed := range future {
 		twin.move(seed)
@@ -123,12 +128,17 @@ type scheme struct {
 	votes    []reference.Receipt // of the other shard, on each of the transactions
 	unasked  []int               // the transactions whose outcomes are still to be brought
 	foreseen []reference.Change  // all that the true ledger has and will have
+	upheaval func()              // comes before each move, unless it is nil
 }
 
-func newScheme(t failer, rules uint16, past []uint64) *scheme {
+func newScheme(t failer, rules uint16) *scheme {
 	s := &scheme{plot: newPlotUnder(t, rules)}
 	s.keys = []string{s.key, s.ghost, s.key[:len(s.key)-1] + "1", s.key[:len(s.key)-1] + "2"}
 	s.Union.Run(0, s.client.Put(s.key, "1", referencetest.Idempotent("first")))
+	return s
+}
+
+func (s *scheme) live(past []uint64) *scheme {
 	for _, seed := range past {
 		s.move(seed)
 	}
@@ -140,6 +150,9 @@ func pick[T any](s *scheme, list ...T) T { return list[s.IntN(len(list))] }
 // move adds an entry to the ledger, and reports whether the reference could run it.
 func (s *scheme) move(seed uint64) (hasRun bool) {
 	s.Rand = rand.New(rand.NewPCG(seed, s.shard.Machine.Point().Index))
+	if s.upheaval != nil {
+		s.upheaval()
+	}
 	key := pick(s, s.keys[:1+s.IntN(len(s.keys))]...)
 	switch kind := s.IntN(14); {
 	case kind < 2:

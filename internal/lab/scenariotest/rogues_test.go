@@ -280,3 +280,20 @@ func TestALyingSupplierBesideALostDiskCostsARecoverAndNoWrite(t *testing.T) {
 		s.expect(bob, "k", "new")
 	})
 }
+
+// K33. The rogue is at work before the disk is lost, and is never honest again. It has no entry that the honest closer lacks, so the shard needs no `recover`.
+func TestARogueThatStillClosesStopsNoShardBesideALostDisk(t *testing.T) {
+	for _, lie := range []string{"lying-supplier", "false-full"} {
+		for seat, rogue := range map[string]charter.ID{"leader": a, "follower": c} {
+			t.Run(lie+" as a "+seat, func(t *testing.T) {
+				play(t, sim.Setting{Rogue: rogue, Retention: second}, func(s *scene) {
+					s.put(alice, "k", "new")
+					s.Order(lie)
+					s.wipe(b)
+					s.expect(bob, "k", "new")
+					s.put(bob, "k", "newer")
+				})
+			})
+		}
+	}
+}
