@@ -104,6 +104,48 @@ func TestAClaimPastAnUnfinishedTransactionConvictsOnlyIfThatMayWriteItsKeys(t *t
 	}
 }
 
+// H3343. A committed payment's adds wait behind two others, of which one then ends. Each claim is tried before and after a checkpoint.
+func TestAClaimMayPassTheKeysThatAWaitingPaymentHasFreed(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 2, func(d *charter.Draft) { d.Rules = charter.FourthRules })
+	u, own := evidencetest.NewUnion(c), c.ShardOf([]byte("{a}"))
+	s, keys := u.Shards[own], []string{"{a}/busy", "{a}/put", "{a}/quiet", "{a}/stalled"}
+	sign := func(actions ...reference.Action) *reference.Txn { return u.Sign("c1", reference.Txn{Actions: actions}) }
+	add := func(key string) reference.Action { return evidencetest.Add(key, 1, reference.NoFloor) }
+	expectToConvictOf := func(waiting ...string) {
+		t.Helper()
+		for _, wait := range []time.Duration{time.Millisecond, time.Minute} {
+			u.Wait(wait)
+			o := u.Run(own)
+			for _, key := range keys {
+				q := reference.Query{Spans: reference.Spans{reference.Only([]byte(key))}, After: uint64(o.Clock) - 1, Through: uint64(o.Clock), Changes: true}
+				p, err := proving.NewFalseClaim(s.Checker, s.Claim(s.Members[0], o, q), evidence.Line{Key: []byte(key), Revision: q.Through}, nil, s)
+				if err == nil {
+					_, err = must(evidence.Decode(c.Union(), evidence.File(c, p))).(evidence.Proof).Convict(s.Checker)
+				}
+				if isGuilty := err == nil; isGuilty != slices.Contains(waiting, key) {
+					t.Errorf("after %v, the proof against a claim on %q gives: %v", wait, key, err)
+				}
+			}
+		}
+	}
+	u.Wait(time.Second)
+	for _, key := range keys {
+		u.Commit(sign(u.Put(key, "0")))
+	}
+	elsewhere := reference.Action{Op: reference.Get, Key: []byte(referencetest.Key(c, 1-own, "other"))}
+	slow := sign(add("{a}/busy"), elsewhere)
+	u.Prepare(slow, own)
+	u.Prepare(sign(add("{a}/stalled"), elsewhere), own)
+	payment := []reference.Action{add("{a}/stalled"), add("{a}/busy"), add("{a}/quiet"), u.Put("{a}/put", "1")}
+	for i := range reference.MaxTxnKeys - len(keys) { // so that its writes are the first key and the last three
+		payment = append(payment, reference.Action{Op: reference.Get, Key: append([]byte("{a}/got"), byte(i))})
+	}
+	u.Commit(sign(payment...))
+	expectToConvictOf("{a}/busy", "{a}/stalled")
+	u.Ask(slow, own, u.Ask(slow, 1-own).Receipt())
+	expectToConvictOf("{a}/stalled")
+}
+
 func TestADoctoredProofOfAFalseClaimIsInvalid(t *testing.T) {
 	s := newScene()
 	first, second, _ := s.versions()

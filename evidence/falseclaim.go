@@ -172,7 +172,7 @@ func (t *trial) settled(m *reference.Machine) uint64 {
 		if delete(known, u.Body); txn == nil {
 			txn = t.past.Prepared(u.Proposal)
 		}
-		if u.Is(txn) && slices.ContainsFunc(txn.Writes(t.checker.Charter(), t.Claim.Shard), q.Spans.Has) {
+		if u.Is(txn) && slices.ContainsFunc(u.Writes(txn.Needs(t.checker.Charter(), t.Claim.Shard)), q.Spans.Has) {
 			t.pending = txn
 			return max(u.Proposal, 1) - 1
 		}

@@ -176,7 +176,11 @@ func (m *Machine) add(o *Outcome, k *stake, proposal uint64, v *Version) (isAppl
 	if i, _ := a.find(v.Revision); i > 0 {
 		a.holds = slices.Insert(a.holds, i, hold{proposal, v.Revision, by, by, NoFloor, true, noCeiling})
 		var buf [512]byte
-		m.state.setLong(waitingKey(k.item, proposal), v.appendPart(buf[:0]))
+		waiting := v.appendPart(buf[:0])
+		if m.SettlesKeysApart() {
+			waiting = wire.AppendCount(waiting, k.number)
+		}
+		m.state.setLong(waitingKey(k.item, proposal), waiting)
 		return false
 	}
 	leaf := v.actionLeaf()
@@ -197,10 +201,14 @@ func (m *Machine) drain(o *Outcome, k *stake) {
 		key, v := waitingKey(k.item, h.proposal), Version{Revision: h.at}
 		r := wire.NewReader(m.state.getLong(key))
 		v.readPart(r)
+		number := noNumber
+		if m.SettlesKeysApart() && len(r.Rest()) > 0 {
+			number = int(r.UintBelow(MaxTxnKeys))
+		}
 		m.state.fail(r.Done())
 		m.state.setLong(key, nil)
 		o.IsUnsound = o.IsUnsound || !slices.Equal(v.Write.Key, k.Key)
 		m.add(o, k, h.proposal, &v)
-		m.unlock(o, k, h.proposal)
+		m.unlock(o, k, h.proposal, number)
 	}
 }

@@ -56,7 +56,7 @@ func (m *Machine) beginTurn(w write) *turn {
 		if m.terms.ShardAt(n.place) != m.shard {
 			continue
 		}
-		k := stake{Need: n, item: RecordKey(n.Key)}
+		k := stake{Need: n, number: len(t.stakes), item: RecordKey(n.Key)}
 		state, err := ParseKeyState(m.state.get(k.item))
 		m.state.fail(err)
 		if k.state = state; n.adds {
@@ -169,7 +169,7 @@ func (m *Machine) finish(t *turn) {
 		}
 		action := slices.IndexFunc(t.Txn.Actions, func(a Action) bool { return a.Op != Get && t.Takes(&a) && bytes.Equal(a.Key, k.Key) })
 		if action < 0 || m.act(t, k, action) {
-			m.unlock(t.outcome, k, t.proposal)
+			m.unlock(t.outcome, k, t.proposal, k.number)
 		}
 	}
 	if i, waits := m.books.find(t.proposal); waits {

@@ -2,6 +2,7 @@ package reference
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"quayside.example/ledgerwatch/trie"
@@ -17,6 +18,45 @@ type Unfinished struct {
 	IsDecided bool
 
 	locks, bytes int // that it holds
+	// freed are the keys that it has given up, from the fourth rules on. None is ever taken out, even in a false state, as servers rely on it in later claims.
+	freed stakeSet
+}
+
+// A stakeSet has some of a transaction's keys on one shard, by their numbers in [Txn.Needs].
+type stakeSet [MaxTxnKeys / 64]uint64
+
+func (s *stakeSet) add(number int) { s[number/64] |= 1 << (number % 64) }
+
+func (s *stakeSet) has(number int) bool { return s[number/64]>>(number%64)&1 != 0 }
+
+func (s *stakeSet) size() int { return bits.OnesCount64(s[0]) + bits.OnesCount64(s[1]) }
+
+// These are the bits of a byte in the encoding of an [Unfinished]. With the second, its freed keys come last.
+const unfinishedDecided, unfinishedFreed = 1, 2
+
+func (u *Unfinished) append(b []byte) []byte {
+	var flags byte
+	if u.IsDecided {
+		flags |= unfinishedDecided
+	}
+	if u.freed.size() > 0 {
+		flags |= unfinishedFreed
+	}
+	b = append(wire.AppendUint(wire.AppendUint(b, u.Proposal), u.Deadline), u.Body[:]...)
+	if b = wire.AppendCount(wire.AppendCount(append(b, flags), u.locks), u.bytes); flags&unfinishedFreed == 0 {
+		return b
+	}
+	return wire.AppendUint(wire.AppendUint(b, u.freed[0]), u.freed[1])
+}
+
+func readUnfinished(r *wire.Reader) Unfinished {
+	u := Unfinished{Proposal: r.Uint(), Deadline: Time(r.Uint()), Body: r.Hash()}
+	flags := r.UintBelow(2 * unfinishedFreed)
+	u.IsDecided, u.locks, u.bytes = flags&unfinishedDecided != 0, int(r.Uint32()), int(r.Uint32())
+	if flags&unfinishedFreed != 0 {
+		u.freed = stakeSet{r.Uint(), r.Uint()}
+	}
+	return u
 }
 
 // Besides [MaxUnfinished], these bound what all the transactions on one shard hold, and so what a proof needs of it.
@@ -41,7 +81,7 @@ func (m *Machine) openBooks() {
 func parseUnfinished(value []byte) (list []Unfinished, err error) {
 	r := wire.NewReader(value)
 	for len(r.Rest()) > 0 {
-		list = append(list, Unfinished{r.Uint(), Time(r.Uint()), r.Hash(), r.Bool(), int(r.Uint32()), int(r.Uint32())})
+		list = append(list, readUnfinished(r))
 	}
 	return list, r.Err()
 }
@@ -52,8 +92,7 @@ func (m *Machine) closeBooks() {
 	}
 	var b []byte
 	for _, u := range m.books.unfinished {
-		b = append(wire.AppendUint(wire.AppendUint(b, u.Proposal), u.Deadline), u.Body[:]...)
-		b = wire.AppendCount(wire.AppendCount(wire.AppendBool(b, u.IsDecided), u.locks), u.bytes)
+		b = u.append(b)
 	}
 	values := []trie.Item{{Key: unfinishedKey, Value: b}}
 	for key, a := range m.books.accounts {
@@ -81,7 +120,7 @@ func (m *Machine) Unfinished() []Unfinished {
 
 func (b *books) hasRoomFor(u Unfinished) bool {
 	for i := range b.unfinished {
-		u.locks, u.bytes = u.locks+b.unfinished[i].locks, u.bytes+b.unfinished[i].bytes
+		u.locks, u.bytes = u.locks+b.unfinished[i].locks+b.unfinished[i].freed.size(), u.bytes+b.unfinished[i].bytes
 	}
 	return len(b.unfinished) < MaxUnfinished && u.locks <= maxLocks && u.bytes <= maxHeld
 }
@@ -93,6 +132,7 @@ func (b *books) find(proposal uint64) (int, bool) {
 // A stake is one of a transaction's keys on this shard, while a step works on it.
 type stake struct {
 	Need
+	number  int // among those keys
 	item    wire.Hash
 	state   KeyState
 	account *account // nil unless the transaction adds to it
@@ -125,8 +165,11 @@ func (m *Machine) lock(stakes []stake, u Unfinished) {
 	m.header.unsettled = m.books.unfinished[0].Proposal
 }
 
-// unlock gives up one lock of the transaction with that proposal. The stake must then be saved.
-func (m *Machine) unlock(o *Outcome, k *stake, proposal uint64) {
+// noNumber is that of a stake whose add began to wait before the fourth rules.
+const noNumber = -1
+
+// unlock gives up one lock of the transaction with that proposal, among whose stakes the key has that number. The stake must then be saved.
+func (m *Machine) unlock(o *Outcome, k *stake, proposal uint64, number int) {
 	b := m.books
 	i, found := b.find(proposal)
 	if !found {
@@ -134,6 +177,9 @@ func (m *Machine) unlock(o *Outcome, k *stake, proposal uint64) {
 		return
 	}
 	k.state.holders--
+	if m.SettlesKeysApart() && number != noNumber {
+		b.unfinished[i].freed.add(number)
+	}
 	if b.unfinished[i].locks--; b.unfinished[i].locks > 0 {
 		return
 	}

@@ -23,7 +23,7 @@ func (m *Machine) prepare(t *turn) Status {
 	}
 	var buf [1024]byte
 	body := t.Txn.Append(buf[:0])
-	u := Unfinished{m.proposal(), t.Txn.Deadline, wire.Sum(body), false, len(t.stakes), len(body) + t.valueSize()}
+	u := Unfinished{m.proposal(), t.Txn.Deadline, wire.Sum(body), false, len(t.stakes), len(body) + t.valueSize(), stakeSet{}}
 	holds, isSure := m.reserve(t, u.Proposal)
 	isFree := isSure && t.mayLock() && (!t.Crowded || m.mayOvertake(t)) && m.books.hasRoomFor(u)
 	switch against := m.objection(t, isFree); {

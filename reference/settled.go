@@ -21,10 +21,10 @@ func (m *Machine) SettlesKeysApart() bool { return m.terms.Rules() >= charter.Fo
 // Is reports whether t is the unfinished transaction. It may be nil.
 func (u *Unfinished) Is(t *Txn) bool { return t != nil && wire.Sum(t.Append(nil)) == u.Body }
 
-// Writes returns the keys that the transaction may write on a shard, in order.
-func (t *Txn) Writes(c *charter.Charter, s charter.Shard) (keys [][]byte) {
-	for _, n := range t.Needs(c, s) {
-		if n.Mode >= Adding {
+// Writes returns the keys that it may yet write, in order, given the transaction's [Txn.Needs] on the shard.
+func (u *Unfinished) Writes(needs []Need) (keys [][]byte) {
+	for number, n := range needs {
+		if n.Mode >= Adding && !u.freed.has(number) {
 			keys = append(keys, n.Key)
 		}
 	}

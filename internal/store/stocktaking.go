@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/reference"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // A transaction that has been unfinished for stalledAfter holds up only those who read what it may write. Most end far sooner, and are
@@ -33,7 +32,7 @@ type lock struct {
 // stocks are the newest that is final, and the newest of all. Either may be zero.
 type stocks struct {
 	final, next stock
-	writes      map[wire.Hash][]string // the keys of the newest's transactions, by body
+	writes      map[reference.Unfinished][]string // the keys of the newest's transactions
 }
 
 // settledIn returns a revision through which the versions of some keys are complete. It is never higher for more keys.
@@ -96,19 +95,19 @@ func (c *Copy) checkStocks(o *reference.Outcome) {
 func (c *Copy) takeStock() stock {
 	clock, before := c.machine.Clock(), c.stocks.writes
 	s := stock{settling: settling{c.ran.Index, uint64(clock)}, clock: clock}
-	c.stocks.writes = map[wire.Hash][]string{}
+	c.stocks.writes = map[reference.Unfinished][]string{}
 	for _, u := range c.machine.Unfinished() {
-		keys, isKnown := before[u.Body]
+		keys, isKnown := before[u]
 		if !isKnown {
 			t := c.Prepared(u.Proposal)
 			if !u.Is(t) { // the state is false
 				return stock{clock: clock}
 			}
-			for _, key := range t.Writes(c.store.checker.Charter(), c.shard) {
+			for _, key := range u.Writes(t.Needs(c.store.checker.Charter(), c.shard)) {
 				keys = append(keys, string(key))
 			}
 		}
-		c.stocks.writes[u.Body] = keys
+		c.stocks.writes[u] = keys
 		for _, key := range keys {
 			s.locks = append(s.locks, lock{key, max(u.Proposal, 1)})
 		}

@@ -101,9 +101,9 @@ func TestAWatchOfATagCatchesUpFromAfar(t *testing.T) {
 	})
 }
 
-// The second payment is committed, but its add to the payee waits behind the first one's.
+// H3343. The second payment is committed, but its add to the payee waits behind the first one's.
 func TestATagIsReadThoughItsPaymentWaitsBehindAStalledOne(t *testing.T) {
-	knownbug.Open(t, "H3343", "the tag is not listed")
+	t.Parallel()
 	playOn(t, sim.Setting{Shards: 2, Rules: charter.FourthRules}, func(s *wideScene) {
 		own := s.Charter().ShardOf([]byte(cash))
 		payee, far := s.key(own, 0), s.key(1-own, 0)
