@@ -27,7 +27,7 @@ Taking in turn only the shards where a lock had been met, and then the rest at o
 Those failed because payments that are tried again take their shards in turn. One holds an account that the wide transaction waits for, and waits for another that it holds.
 Only a shard can end that, by aborting a patient transaction, which takes new rules.
 
-Under rules 4 a retry on over three shards may wait at all of them at once. It has a *reservation* at each, in the state, until it is decided there or its deadline passes.
+Under rules 4 a retry across shards may wait at all of them at once. It has a *reservation* at each, in the state, until it is decided there or its deadline passes.
 A transaction that may hold locks elsewhere is aborted, rather than wait for a key that is reserved for its senior. Among those with reservations, the one whose first attempt was earliest is the senior. This is wait-die.
 
 | Rule, on 20 simulated shards that are 45 ms apart, among ten payers | The wide transaction |

@@ -8,7 +8,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -160,10 +159,40 @@ func TestWideReadersDoNotStarvePayments(t *testing.T) {
 	play(t, sim.Setting{Shards: 12, Rules: charter.FourthRules}, func(s *scene) { s.payAmongWideReaders(25 * time.Millisecond) })
 }
 
-// What is left of H3342.
+// H3342. A payment that stops giving way too soon deadlocks with the readers.
 func TestWideReadersHaveNoDistantPaymentRefused(t *testing.T) {
-	knownbug.Open(t, "H3342", "payments are refused")
 	play(t, sim.Setting{Shards: 12, Rules: charter.FourthRules}, func(s *scene) { s.payAmongWideReaders(50 * time.Millisecond) })
+}
+
+// H3342. Transactions that put two keys, as those of an STM do, beside one wide reader.
+func TestAWideReaderHasNoBusyWriterRefused(t *testing.T) {
+	play(t, sim.Setting{Shards: 6, Rules: charter.FourthRules}, func(s *scene) {
+		var read session.Txn
+		for i := range 12 {
+			read.Then = append(read.Then, session.Action{Kind: reference.Get, Key: []byte("a" + strconv.Itoa(i))})
+		}
+		s.SetLatency(20 * time.Millisecond)
+		chance, end, running := rand.New(rand.NewPCG(s.seed, 0)), s.Wall().Add(10*second), 0
+		var repeat func(c *session.Session, caller int)
+		repeat = func(c *session.Session, caller int) {
+			txn := read
+			if pair := chance.Perm(len(read.Then)); caller > 0 {
+				txn.Then = []session.Action{{Kind: reference.Put, Key: read.Then[pair[0]].Key}, {Kind: reference.Put, Key: read.Then[pair[1]].Key}}
+			}
+			running++
+			c.StartTxn(txn, 10*second, func(_ *session.TxnResult, err error) {
+				if running--; err != nil {
+					s.Errorf("caller %d: %v", caller, err)
+				} else if s.Wall().Before(end) {
+					repeat(c, caller)
+				}
+			})
+		}
+		for caller := range 21 {
+			s.Do(ids{alice, bob}[caller%2], func(c *session.Session) { repeat(c, caller) })
+		}
+		s.await("all have ended", 21*second, func() bool { return running == 0 })
+	})
 }
 
 // payAmongWideReaders has Bob keep four payments under way, each with a record, while Alice reads all accounts over and over. None may fail.
