@@ -16,7 +16,6 @@ We also weighed refusing a series that overlaps another. A wider one cannot find
 **Test.** `TestASeriesUndoesNothingOfAnother`.
 
 **A later independent, model-run test found two more.** A change that left another series' key the same was not reported, and that series could then take the key back (L3360). It now is: `TestAnotherSeriesKeyIsReportedThoughItIsTheSame`.
-And the cost above is a regression for a move that follows a trial import of one prefix (H3361). It stays open, as the conflict is reported, and the old bug was silent. `TestAMoveTakesOverWhatATrialHasImported` is marked.
-The mend to try is for a full import to adopt the keys that it finds the same, which needs a mark that tells any import's write from a program's.
+And the cost above stopped a move that followed a trial import, until [H3361](bug-h3361-a-trial-blocks-a-move.md) was fixed.
 
 It also found that a series which 13fd760d had begun was half applied (L3366), since its keys have no marks. A bookmark now says that its series has them, and any other series is refused before anything is written: `TestASeriesThatAnOlderProgramBeganIsRefused`.

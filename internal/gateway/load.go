@@ -5,7 +5,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 
 	"quayside.example/ledgerwatch/client"
@@ -17,10 +20,14 @@ import (
 )
 
 // LoadPath takes a batch of an import: a list of items, as package wire has it. The answer has a [Fate] for each.
-// A key is written only if it never has been or, with replace=true in the query, if an import with the same parameter series wrote it last
+// A key is written only if it never has been or, with replace=true in the query, if an import with the same parameter series, or an older and narrower one, wrote it last
 // and the key that the parameter bookmark names has the value in holds. Every write has a condition that cannot come
 // true again, so a batch is safe to repeat. A later import moves the bookmark first, so a late copy undoes nothing.
 const LoadPath = "/v1/load"
+
+// A series is named by its union and then its prefix. The key of its bookmark is the prefix, BookmarkInfix and the union.
+// In its text, UpTo comes before the revision of the series' newest write in that union.
+const BookmarkInfix, UpTo = export.Reserved + "bookmark ", " up to revision "
 
 // Bounds on a batch.
 const (
@@ -113,7 +120,7 @@ func (c *loading) write(t *Item, expect uint64) client.Op {
 		op.Kind, op.Value = client.Delete, nil
 	}
 	if expect != reference.StillAbsent || !export.IsBookkeeping(op.Key, uint32(len(op.Value))) { // a mark costs a memo
-		op.IdempotencyKey, op.IdempotencyBody = c.mark(expect), t.Key
+		op.IdempotencyKey, op.IdempotencyBody = mark(c.series, expect), t.Key
 	}
 	return op
 }
@@ -169,7 +176,7 @@ func (c *loading) reconcile(t *Item) (Fate, *Problem) {
 	}
 }
 
-// replace writes over a key's newest version, if this series made that. Access rules cannot keep out the programs that share the importer's client.
+// replace writes over a key's newest version, if this series made that or may take it over. Access rules cannot keep out the programs that share the importer's client.
 func (c *loading) replace(t *Item, isSame bool) (Fate, *Problem) {
 	ctx, cancel := context.WithDeadline(context.Background(), c.deadline)
 	defer cancel()
@@ -182,7 +189,9 @@ func (c *loading) replace(t *Item, isSame bool) (Fate, *Problem) {
 	case t.Deleted && page.Versions[0].Write.Op == client.Delete: // another would leave no version, but a memo in the way of the next put
 		return Same, nil
 	case !c.isOwn(&page.Versions[0].Write):
-		return Differs, nil
+		if may, problem := c.mayTakeOver(&page.Versions[0].Write); !may {
+			return Differs, problem
+		}
 	case isSame:
 		return Same, nil
 	}
@@ -216,11 +225,44 @@ func (c *loading) writeOver(t *Item, v *reference.Version) client.Op {
 }
 
 // mark returns the idempotency key of a write that has a condition. No caller of a gateway can give it.
-func (c *loading) mark(expect uint64) string {
-	return fmt.Sprint("import\n", expect, " ", wire.Sum([]byte(c.series)))
+func mark(series string, expect uint64) string {
+	return fmt.Sprint("import\n", expect, " ", wire.Sum([]byte(series)))
 }
 
-// isOwn knows a write of this series by its key or its mark. Nothing says how another series' writes stand to those in time.
+// isOwn knows a write of this series by its key or its mark.
 func (c *loading) isOwn(q *reference.Request) bool {
-	return export.IsBookkeeping(q.Key, q.Size) || q.Idempotency == reference.NewIdempotency(c.mark(q.Expect), q.Key)
+	return export.IsBookkeeping(q.Key, q.Size) || hasMark(q, c.series)
+}
+
+func hasMark(q *reference.Request, series string) bool {
+	return q.Idempotency.IsSet() && q.Idempotency == reference.NewIdempotency(mark(series, q.Expect), q.Key)
+}
+
+// mayTakeOver reports whether a write is that of a series of the same union and a longer prefix, whose bookmark is no further on than this one's.
+// The key is then written even if it is the same, so that the other series can never take it back.
+func (c *loading) mayTakeOver(q *reference.Request) (bool, *Problem) {
+	end := bytes.LastIndex(c.bookmark, []byte(BookmarkInfix)) // of this series' prefix
+	if end < 0 || !bytes.HasPrefix(q.Key, c.bookmark[:end]) {
+		return false, nil
+	}
+	for n := end + 1; n <= min(len(q.Key), export.MaxPrefix); n++ {
+		if !hasMark(q, c.series+string(q.Key[end:n])) {
+			continue
+		}
+		other, problem := c.do(client.Op{Kind: client.Get, Key: slices.Concat(q.Key[:n], c.bookmark[end:])})
+		if problem != nil {
+			return false, problem
+		}
+		return NumberIn(string(other.Value), UpTo, math.MaxUint64) <= NumberIn(c.holds, UpTo, 0), nil
+	}
+	return false, nil
+}
+
+// NumberIn returns the number that follows some words in a bookmark's text.
+func NumberIn(text, words string, otherwise uint64) (n uint64) {
+	_, rest, _ := strings.Cut(text, words)
+	if _, err := fmt.Sscan(rest, &n); err != nil {
+		return otherwise
+	}
+	return n
 }

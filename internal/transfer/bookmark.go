@@ -28,13 +28,11 @@ import (
 type bookmark struct{ key, text string }
 
 const (
-	bookmarkInfix = export.Reserved + "bookmark "
-	underWay      = "the unfinished "
-	afterRestore  = " after restore "
-	upTo          = " up to revision "
-	orExport      = " or "
-	fromExport    = " from "
-	withMarks     = " with marks"
+	underWay     = "the unfinished "
+	afterRestore = " after restore "
+	orExport     = " or "
+	fromExport   = " from "
+	withMarks    = " with marks"
 
 	// mostIDs bounds those of one bookmark.
 	mostIDs = 8
@@ -43,11 +41,11 @@ const (
 	unknownRevision = math.MaxUint64
 )
 
-func isBookmark(key []byte) bool { return bytes.Contains(key, []byte(bookmarkInfix)) }
+func isBookmark(key []byte) bool { return bytes.Contains(key, []byte(gateway.BookmarkInfix)) }
 
 func (g *Gateway) bookmarkText(id string, newest uint64) string {
 	if newest != 0 && newest != unknownRevision {
-		id += fmt.Sprint(upTo, newest)
+		id += fmt.Sprint(gateway.UpTo, newest)
 	}
 	if n := restores(g.charter()); n > 0 {
 		id += fmt.Sprint(afterRestore, n)
@@ -109,20 +107,16 @@ func (b *bookmark) besides(id string) (text string) {
 	return text
 }
 
-func (b *bookmark) newest() uint64 { return b.number(upTo, unknownRevision) }
+func (b *bookmark) newest() uint64 { return b.number(gateway.UpTo, unknownRevision) }
 
 // number returns the one that follows some words of the text.
-func (b *bookmark) number(words string, otherwise uint64) (n uint64) {
-	_, rest, _ := strings.Cut(b.text, words)
-	if _, err := fmt.Sscan(rest, &n); err != nil {
-		return otherwise
-	}
-	return n
+func (b *bookmark) number(words string, otherwise uint64) uint64 {
+	return gateway.NumberIn(b.text, words, otherwise)
 }
 
 // bookmark returns that of an export's series. Its text is empty if there is none.
 func (g *Gateway) bookmark(ctx context.Context, o *export.Origin) (*bookmark, error) {
-	key := string(o.Prefix) + bookmarkInfix + o.Union
+	key := string(o.Prefix) + gateway.BookmarkInfix + o.Union
 	get := fmt.Appendf(nil, `{"then": [{"get_base64": %q}]}`, base64.StdEncoding.EncodeToString([]byte(key))) // nginx takes no zero byte in a path
 	answer, err := g.call(ctx, g.Patience, gateway.TxnPath, get)
 	if err != nil {

@@ -18,7 +18,6 @@ import (
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/transfer"
 	"quayside.example/ledgerwatch/reference"
@@ -296,13 +295,44 @@ func TestAnotherSeriesKeyIsReportedThoughItIsTheSame(t *testing.T) {
 	}
 }
 
+// H3361.
 func TestAMoveTakesOverWhatATrialHasImported(t *testing.T) {
-	knownbug.Open(t, "H3361", "and should hold")
+	t.Parallel()
 	from, to := start(t, 1), start(t, 1, only("c1", ""))
 	for _, path := range append(from.series("a/", records{"a/x": "1"}), from.series("", records{}, records{"a/x": "2"})...) {
 		must(to.load(path))
 	}
 	to.has("a/x", "2")
+}
+
+// H3361. The trial's series goes on with changes that are older than the move's. One key has changed back.
+func TestATrialTakesNothingBackFromAMove(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, 1), start(t, 1, only("c1", ""))
+	from.write(from.c1, records{"a/x": "1", "a/y": "1"})
+	all := from.export(transfer.ExportOptions{})
+	trial := from.series("a/", records{}, records{"a/x": "2", "a/y": "2"})
+	from.write(from.c1, records{"a/x": "1", "a/y": "3"})
+	for _, path := range []string{trial[0], all, from.export(transfer.ExportOptions{Since: all})} {
+		if done := must(to.load(path)); done.Kept != 0 {
+			t.Errorf("the move has conflicts: %+v", done)
+		}
+	}
+	if done := must(to.load(trial[1])); done.Kept != 2 {
+		t.Errorf("the move's keys are not reported: %+v", done)
+	}
+	to.has("a/x", "1")
+	to.has("a/y", "3")
+}
+
+// H3361. The revisions of two unions say nothing of each other.
+func TestAMoveTakesNothingOverFromAnotherUnion(t *testing.T) {
+	t.Parallel()
+	other, from, to := start(t, 2), start(t, 1), start(t, 1, only("c1", ""))
+	for _, path := range append(other.series("a/", records{"a/x": "1"}), from.series("", records{"a/x": "1"}, records{"a/x": "2"})...) {
+		must(to.load(path))
+	}
+	to.has("a/x", "1")
 }
 
 // L3366. The bookmark is as 13fd760d writes it.
