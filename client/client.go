@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/comparing"
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/keyfile"
@@ -47,6 +48,7 @@ type Client struct {
 	loop   *loop.Loop
 	dir    *dir // nil if there is none
 	saving sync.WaitGroup
+	rivals *comparing.Rivals
 
 	mu       sync.Mutex
 	entrance window.Entrance[started] // operations that the client's goroutine has not taken yet
@@ -94,6 +96,7 @@ func Open(cfg Config) (*Client, error) {
 	c := &Client{
 		wake: make(chan struct{}, 1), stop: make(chan struct{}), stopped: make(chan struct{}),
 		intervals: loop.Pace{Shortest: shortestInterval, Longest: longestInterval},
+		rivals:    &comparing.Rivals{After: func(d time.Duration, f func()) { time.AfterFunc(d, f) }},
 	}
 	var marks []session.Mark
 	if cfg.Dir != "" {

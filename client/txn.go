@@ -99,7 +99,7 @@ func (c *Client) StartTxn(txn Txn, timeout time.Duration, done func(*TxnResult, 
 	if !txn.Writes() {
 		txn.IdempotencyKey = ""
 	}
-	plain := comparing.Client{Self: c.session.Self(), Charter: c.Charter, Now: time.Now, Transact: c.transact, ChainLife: chainLife}
+	plain := comparing.Client{Self: c.session.Self(), Charter: c.Charter, Now: time.Now, Transact: c.transact, ChainLife: chainLife, Rivals: c.rivals}
 	plain.Start(txn, time.Now().Add(min(timeout, session.MaxTimeout)), done)
 }
 

@@ -265,6 +265,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w3124-the-other-door.md](bug-w3124-the-other-door.md): a transaction of one write was no repeat at the other door.
 - [bug-w3221-found-by-deals.md](bug-w3221-found-by-deals.md): a repeat had an effect too many, and a lagging server called a step malformed.
 - [bug-h3223-first-transaction.md](bug-h3223-first-transaction.md): a union's first transaction could be left in doubt.
+- [bug-h3342-payments-deadlock-with-readers.md](bug-h3342-payments-deadlock-with-readers.md): payments never grew senior, and deadlocked with wide readers.
+- [bug-h3343-freed-keys.md](bug-h3343-freed-keys.md): a payment that waited behind a stalled one stopped its tag.
+- [bug-h3361-a-trial-blocks-a-move.md](bug-h3361-a-trial-blocks-a-move.md): a trial import left a move's keys stale.
 - [deals.md](deals.md): how the simulator and the check from outside judge every kind of transaction.
 - [bug-l3362-an-old-gateways-chain.md](bug-l3362-an-old-gateways-chain.md): an old gateway's Txn with a read at a revision applied twice under rules 4.
 - [bug-w2702-repeats-that-read-the-past.md](bug-w2702-repeats-that-read-the-past.md): repeats of an etcd Txn that reads at a revision were answered wrongly.

@@ -1,6 +1,6 @@
 # H3364: a firm's own retries use up its intake
 
-> **Current.** Open. The fix of [H3102](bug-h3102-denied-puts-fill-the-ledger.md) caused it, so 13fd760d does not have it.
+> **Current.** Fixed. The fix of [H3102](bug-h3102-denied-puts-fill-the-ledger.md) caused it, so 13fd760d does not have it.
 
 **Found by** an independent, model-run test of that fix.
 
@@ -8,12 +8,15 @@
 
 **Cause.** Each time a rival wins, [the others try again](../internal/comparing/judge.go) with all their values. The ledger keeps every try, so [the intake](../internal/member/intake.go) counts every one.
 
-**Fix.** None was tried. These were weighed:
+**Fix.** Under a quota, a try with values [stands back](../internal/comparing/rivals.go) while another of its client may write a key that it compares. It then reads again, which carries no values.
+It waits for a quarter of its time at most, and never twice for the same revisions, so a rival that has stalled keeps nobody out. The script now makes 150 of 150, in 3.7 s.
 
-| Option | Why not |
+| Also weighed | Why not |
 |---|---|
 | Do not count a retry or a failed condition | It stores as much, so H3102 would be back |
 | More slack | The bytes grow with the square of the rivals, so that only moves the limit |
-| Have a client's rivals for a compared key take turns | It is the mend to try, but a queue there touches deadlines and repeats, and needs testing under faults |
+| A queue for each compared key | A thousand callers that race for one claim would learn one by one that they had lost |
 
-**Test.** `TestRivalComparesWithinTheQuotaAreNotShed` is marked. `TestRivalComparesAreAllMadeWithoutAQuota` is its control.
+**Cost.** Under a quota, a further round trip for each rival that wins. Gateways know nothing of each other's tries, so one that loses to another gateway's write still counts, as any failed condition does.
+
+**Tests.** `TestRivalComparesWithinTheQuotaAreNotShed`, `TestRivalComparesOfTwoFirmsAreNotShed`, `TestAStalledRivalKeepsNoCompareOut`.

@@ -24,6 +24,8 @@ type Client struct {
 	Transact func(txn session.Txn, deadline time.Time, done func(*session.TxnResult, error))
 	// ChainLife is how long after its first try a chain may still end (memos.go). An outcome can be found only while that try's memo lasts.
 	ChainLife time.Duration
+	// Rivals is the same for all of a client's transactions. It may be nil.
+	Rivals *Rivals
 }
 
 // Start carries out any transaction that has passed its Check.
@@ -57,6 +59,8 @@ type judge struct {
 	hasOneMemo bool
 	readAt     uint64 // the revision of the chain's last read
 	lateAfter  uint64 // the last revision at which a chain may end, or 0
+
+	stoodBackAt []session.Compare // the revisions that it had read when it last looked for a rival
 }
 
 var errChanging = fmt.Errorf("%w (other writers kept changing a key whose value it compares, until the time was up)", session.ErrRefused)
@@ -130,8 +134,7 @@ func (j *judge) read(notTaken []session.Action) {
 func (j *judge) try(compares []session.Compare, actions []session.Action, branch session.Branch, ended func(*session.TxnResult, error)) {
 	txn := j.withMemo(session.Txn{If: compares, Then: actions, Else: j.reads}, branch)
 	// A chain's tries must be those of 13fd760d, whose gateways may be sent a repeat.
-	isInChain := j.txn.IdempotencyKey != "" && !j.hasOneMemo
-	if isReading := compares[0].Relation == never(nil).Relation; !isReading && !isInChain && errors.Is(txn.Check(), session.ErrTooLarge) {
+	if isReading := compares[0].Relation == never(nil).Relation; !isReading && !j.isInChain() && errors.Is(txn.Check(), session.ErrTooLarge) {
 		txn, ended = j.withMemo(session.Txn{If: compares, Then: actions}, branch), j.orReadAgain(ended)
 	}
 	labelled := txn
@@ -145,14 +148,21 @@ func (j *judge) try(compares []session.Compare, actions []session.Action, branch
 // orReadAgain is for a try that has no room to name its keys a second time, and so reads nothing if they have changed.
 func (j *judge) orReadAgain(ended func(*session.TxnResult, error)) func(*session.TxnResult, error) {
 	return func(r *session.TxnResult, err error) {
-		switch {
-		case err != nil || r.Branch != session.Else:
+		if err != nil || r.Branch != session.Else {
 			ended(r, err)
-		case j.hasOneMemo:
-			j.beginWithOneMemo()
-		default:
-			j.read(nil)
+		} else {
+			j.readAgain()
 		}
+	}
+}
+
+func (j *judge) isInChain() bool { return j.txn.IdempotencyKey != "" && !j.hasOneMemo }
+
+func (j *judge) readAgain() {
+	if j.hasOneMemo {
+		j.beginWithOneMemo()
+	} else {
+		j.read(nil)
 	}
 }
 
@@ -219,12 +229,25 @@ func (j *judge) follow(branch session.Branch, r *session.TxnResult, unchanged []
 	case j.tries > 1 && j.deadline.Sub(j.Now()) < 4*j.Now().Sub(j.triedAt) && !r.Repeated: // a try that was still under way at the deadline would be in doubt
 		j.done(nil, errChanging)
 	default:
-		j.try(unchanged, actions, branch, func(r *session.TxnResult, err error) {
-			if j.hasOneMemo && isTurnedDown(err) { // another copy may just have taken the other branch
-				j.recallAny(err, session.Then, session.Else)
-			} else {
-				j.take(branch, r, err)
-			}
-		})
+		j.tryBranch(branch, unchanged)
 	}
+}
+
+// tryBranch makes the try that takes a branch if the keys are unchanged, unless it stands back for a rival.
+func (j *judge) tryBranch(branch session.Branch, unchanged []session.Compare) {
+	actions, leave := j.txn.Actions(branch), func() {}
+	if waits := j.standBack(unchanged, actions); waits {
+		return
+	}
+	if j.mindsRivals() {
+		leave = j.Rivals.enter(actions)
+	}
+	j.try(unchanged, actions, branch, func(r *session.TxnResult, err error) {
+		leave()
+		if j.hasOneMemo && isTurnedDown(err) { // another copy may just have taken the other branch
+			j.recallAny(err, session.Then, session.Else)
+		} else {
+			j.take(branch, r, err)
+		}
+	})
 }

@@ -1,16 +1,16 @@
 package scenariotest
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/comparing"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/reference/referencetest"
 )
 
 // H3102.
@@ -37,45 +37,77 @@ func TestUnderAQuotaFutilePutsDoNotFillTheLedger(t *testing.T) {
 
 // H3364.
 func TestRivalComparesWithinTheQuotaAreNotShed(t *testing.T) {
-	knownbug.Open(t, "H3364", "rival transactions have failed")
 	play(t, sim.Setting{Rules: charter.FourthRules}, func(s *scene) {
-		s.amend(charter.Change{Kind: charter.SetTerm, Name: "quota-mib", Term: "4"})
-		s.Wait(2 * second)
-		s.expectRivalComparesToPass()
+		s.setSmallQuota()
+		s.expectRivalComparesToPass(ids{alice}, false)
+	})
+}
+
+// H3364, across shards and with idempotency keys.
+func TestRivalComparesOfTwoFirmsAreNotShed(t *testing.T) {
+	play(t, sim.Setting{Shards: 2, Rules: charter.FourthRules}, func(s *scene) {
+		s.setSmallQuota()
+		s.expectRivalComparesToPass(ids{alice, bob}, true)
 	})
 }
 
 // H3364's control.
 func TestRivalComparesAreAllMadeWithoutAQuota(t *testing.T) {
-	play(t, sim.Setting{Rules: charter.FourthRules}, (*scene).expectRivalComparesToPass)
+	play(t, sim.Setting{Rules: charter.FourthRules}, func(s *scene) { s.expectRivalComparesToPass(ids{alice}, false) })
 }
 
-// expectRivalComparesToPass has Alice put 3 MB in all, by transactions that compare one key's value and write it again.
-func (s *scene) expectRivalComparesToPass() {
-	const rivals = 30
-	open := session.Action{Kind: reference.Put, Key: []byte("state"), Value: []byte("open")}
-	s.mustCommit(session.Txn{Then: []session.Action{open}})
-	txn := session.Txn{
-		If:   []session.Compare{{Key: open.Key, Target: session.FieldValue, Relation: reference.Equal, Value: open.Value}},
-		Then: []session.Action{open, {Kind: reference.Put, Key: []byte("document"), Value: make([]byte, 100_000)}},
-	}
-	made := 0
-	var failures []error
-	s.Do(alice, func(c *session.Session) {
-		transact := func(t session.Txn, deadline time.Time, done func(*session.TxnResult, error)) {
-			c.StartTxn(t, deadline.Sub(s.Wall()), done)
+// H3364. The rival's try waits for a shard that hears none of it, and has locked nothing.
+func TestAStalledRivalKeepsNoCompareOut(t *testing.T) {
+	t.Parallel()
+	playOn(t, sim.Setting{Shards: 2, Rules: charter.FourthRules}, func(s *wideScene) {
+		s.setSmallQuota()
+		stalled, hasStalled, isMade := s.rivalCompare(), false, false
+		s.passes = func(_ charter.ID, step *reference.Step) bool {
+			isRival := step.Txn != nil && len(step.Txn.Shards(s.Charter())) > 1
+			hasStalled = hasStalled || isRival
+			return !isRival
 		}
-		client := comparing.Client{Self: alice, Charter: s.Charter, Now: s.Wall, Transact: transact}
-		for range rivals {
-			client.Start(txn, s.Wall().Add(10*second), func(_ *session.TxnResult, err error) {
-				if err != nil {
-					failures = append(failures, err)
-					return
-				}
-				made++
-			})
-		}
+		s.Transact(alice, stalled, time.Minute, func(*session.TxnResult, error) {})
+		s.await("the rival has stalled", second, func() bool { return hasStalled })
+		s.Transact(alice, session.Txn{If: stalled.If, Then: stalled.Then[:1]}, second, func(r *session.TxnResult, err error) {
+			isMade = err == nil && r.Branch == session.Then
+		})
+		s.await("the other is made", second, func() bool { return isMade })
 	})
+}
+
+func (s *scene) setSmallQuota() {
+	s.amend(charter.Change{Kind: charter.SetTerm, Name: "quota-mib", Term: "4"})
+	s.Wait(2 * second)
+}
+
+// rivalCompare returns a transaction that compares one key's value, writes it again, and puts 100 kB on the last shard.
+func (s *scene) rivalCompare() session.Txn {
+	open := session.Action{Kind: reference.Put, Key: []byte(referencetest.Key(s.Charter(), 0, "state")), Value: []byte("open")}
+	document := referencetest.Key(s.Charter(), charter.Shard(s.Charter().Shards()-1), "document")
+	s.mustCommit(session.Txn{Then: []session.Action{open}})
+	return session.Txn{
+		If:   []session.Compare{{Key: open.Key, Target: session.FieldValue, Relation: reference.Equal, Value: open.Value}},
+		Then: []session.Action{open, {Kind: reference.Put, Key: []byte(document), Value: make([]byte, 100_000)}},
+	}
+}
+
+// expectRivalComparesToPass has each of some clients put 3 MB in all by such transactions.
+func (s *scene) expectRivalComparesToPass(clients ids, areIdempotent bool) {
+	txn, rivals, made := s.rivalCompare(), 30*len(clients), 0
+	var failures []error
+	for i := range rivals {
+		if areIdempotent {
+			txn.IdempotencyKey = strconv.Itoa(i)
+		}
+		s.Transact(clients[i%len(clients)], txn, 10*second, func(r *session.TxnResult, err error) {
+			if err != nil {
+				failures = append(failures, err)
+			} else if r.Branch == session.Then && !r.Repeated {
+				made++
+			}
+		})
+	}
 	s.await("all have ended", 11*second, func() bool { return made+len(failures) == rivals })
 	if len(failures) > 0 {
 		s.Errorf("%d of %d rival transactions have failed: %v", len(failures), rivals, failures[0])

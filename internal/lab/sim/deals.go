@@ -123,9 +123,8 @@ func (w *world) send(d *deal) {
 			s.atLeast = max(s.atLeast, w.dealings.known[string(c.Key)])
 		}
 		d.copies = append(d.copies, s)
-		client := comparing.Client{Self: p.ID, Charter: p.checker.Charter, Now: p.uptime, Transact: p.transact, ChainLife: time.Hour}
 		p.do(func() {
-			client.Start(d.Txn, p.uptime().Add(timeout), func(r *session.TxnResult, err error) {
+			p.startTxn(d.Txn, timeout, func(r *session.TxnResult, err error) {
 				s.endedAt, s.result, s.err = w.now, r, err
 				w.noteSending(d, s)
 			})
@@ -154,6 +153,15 @@ func (w *world) noteSending(d *deal, s *sending) {
 			w.dealings.known[string(a.Key)] = max(w.dealings.known[string(a.Key)], r.Revision)
 		}
 	}
+}
+
+// startTxn stands for that of package client.
+func (p *process) startTxn(t session.Txn, timeout time.Duration, done func(*session.TxnResult, error)) {
+	if p.rivals == nil {
+		p.rivals = &comparing.Rivals{After: p.after}
+	}
+	client := comparing.Client{Self: p.ID, Charter: p.checker.Charter, Now: p.uptime, Transact: p.transact, ChainLife: time.Hour, Rivals: p.rivals}
+	client.Start(t, p.uptime().Add(timeout), done)
 }
 
 // uptime is a clock that nobody sets.

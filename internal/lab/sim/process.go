@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/comparing"
 	"quayside.example/ledgerwatch/internal/council/councillor"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -57,6 +58,7 @@ type process struct {
 	server     server.Core // one of these three is the core
 	session    *session.Session
 	councillor *councillor.Node
+	rivals     *comparing.Rivals // nil until a client needs them
 
 	ownDisk    *disk.Memory
 	diskNumber int // its machine's count of replaced disks, when it had that one

@@ -113,6 +113,12 @@ func (s *Stage) Do(client charter.ID, begin func(*session.Session)) {
 	p.do(func() { begin(p.session) })
 }
 
+// Transact has a client begin a transaction that may compare values. The oracle does not record it.
+func (s *Stage) Transact(client charter.ID, t session.Txn, timeout time.Duration, done func(*session.TxnResult, error)) {
+	p := s.process(client)
+	p.do(func() { p.startTxn(t, timeout, done) })
+}
+
 // HasForgottenAll reports whether no shard's final ledger still knows of a transaction.
 func (s *Stage) HasForgottenAll() bool {
 	return !slices.ContainsFunc(s.w.ledgers, (*ledger).hasLeftovers)
