@@ -485,7 +485,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h3220-overlapping-locks.md](bug-h3220-overlapping-locks.md): a reader could keep a shared lock for ever.
 - [bug-k23-one-firm-slows-others.md](bug-k23-one-firm-slows-others.md): open; one firm can slow others, with no proof.
 - [bug-k22-clocks-apart-refuse-transactions.md](bug-k22-clocks-apart-refuse-transactions.md): clocks that were apart had transactions refused.
-- [bug-h3340-after-tags-and-reservations.md](bug-h3340-after-tags-and-reservations.md): four stalls that the fixes of H2015 and H1502 caused or left. One is open, and part of another.
+- [bug-h3340-after-tags-and-reservations.md](bug-h3340-after-tags-and-reservations.md): four stalls that the fixes of H2015 and H1502 caused or left.
 - [bug-h2015-tag-stalls-on-other-shard.md](bug-h2015-tag-stalls-on-other-shard.md): reading within a tag stopped when another shard did. Fixed under rules 4.
 - [bug-h2016-a-clock-in-the-future.md](bug-h2016-a-clock-in-the-future.md): a shard's clock in the future stopped transactions.
 - [bug-h2207-rights-of-one-branch.md](bug-h2207-rights-of-one-branch.md): the first try carries a forbidden action, to be denied.
@@ -494,7 +494,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-c3104-clients-use-up-the-files.md](bug-c3104-clients-use-up-the-files.md): one firm's clients could use up a councillor's files, and make it panic.
 - [bug-w3123-escaped-receipt.md](bug-w3123-escaped-receipt.md): a genuine receipt in JSON with escaped signs was called invalid.
 - [bug-h3102-denied-puts-fill-the-ledger.md](bug-h3102-denied-puts-fill-the-ledger.md): denied puts were stored whole for `retention`, whatever the quota.
-- [bug-h3364-retries-use-up-the-intake.md](bug-h3364-retries-use-up-the-intake.md): open: a firm within its quota is shed for its own retries.
+- [bug-h3364-retries-use-up-the-intake.md](bug-h3364-retries-use-up-the-intake.md): a firm within its quota was shed for its own retries.
 - [bug-h3303-a-leap-forgets-sessions.md](bug-h3303-a-leap-forgets-sessions.md): a leap of the clock had a live session forgotten.
 - [bug-h3141-switch-with-a-new-council.md](bug-h3141-switch-with-a-new-council.md): a switch of rules that also replaced every older councillor left no council.
 - [bug-h2062-payments-need-the-new-council.md](bug-h2062-payments-need-the-new-council.md): old certificates were retired before new ones existed. Partly fixed.

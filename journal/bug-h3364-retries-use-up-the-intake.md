@@ -18,5 +18,6 @@ It waits for a quarter of its time at most, and never twice for the same revisio
 | A queue for each compared key | A thousand callers that race for one claim would learn one by one that they had lost |
 
 **Cost.** Under a quota, a further round trip for each rival that wins. Gateways know nothing of each other's tries, so one that loses to another gateway's write still counts, as any failed condition does.
+Rivals still go one at a time. A draft of the second test had 60 at once across two shards, and in one seed of 20 seven ran out of time. With no quota, where none stands back, about 55 did in each of four seeds.
 
 **Tests.** `TestRivalComparesWithinTheQuotaAreNotShed`, `TestRivalComparesOfTwoFirmsAreNotShed`, `TestAStalledRivalKeepsNoCompareOut`.

@@ -27,7 +27,10 @@ const LoadPath = "/v1/load"
 
 // A series is named by its union and then its prefix. The key of its bookmark is the prefix, BookmarkInfix and the union.
 // In its text, UpTo comes before the revision of the series' newest write in that union.
-const BookmarkInfix, UpTo = export.Reserved + "bookmark ", " up to revision "
+const (
+	BookmarkInfix = export.Reserved + "bookmark "
+	UpTo          = " up to revision "
+)
 
 // Bounds on a batch.
 const (

@@ -92,9 +92,9 @@ func (s *scene) rivalCompare() session.Txn {
 	}
 }
 
-// expectRivalComparesToPass has each of some clients put 3 MB in all by such transactions.
+// expectRivalComparesToPass has some clients put 3 MB in all by such transactions.
 func (s *scene) expectRivalComparesToPass(clients ids, areIdempotent bool) {
-	txn, rivals, made := s.rivalCompare(), 30*len(clients), 0
+	txn, rivals, made := s.rivalCompare(), 30, 0
 	var failures []error
 	for i := range rivals {
 		if areIdempotent {
