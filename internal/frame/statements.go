@@ -186,6 +186,9 @@ type Ping struct {
 	Seldom  bool // the next may not come for policy.SeldomEvery
 	// Ahead is how far the union's time, as the sender announces it, is ahead of Clock. It is nil before [ProtocolWithTime].
 	Ahead *time.Duration
+	// Used and IsSure are those of a policy.TimeReport. They are left out with Ahead.
+	Used   reference.Time
+	IsSure bool
 }
 
 // ProtocolWithTime is the first in which a [Ping] announces the union's time.
@@ -198,7 +201,7 @@ func (f *Ping) append(b []byte, _ *coder) []byte {
 	if b = f.Newest.Append(wire.AppendUint(wire.AppendBool(b, f.Leaving), uint64(f.SyncTime.Milliseconds()))); f.Started != 0 {
 		b = wire.AppendBool(wire.AppendUint(b, f.Started), f.Seldom)
 		if f.Ahead != nil {
-			b = wire.AppendInt(b, int64(*f.Ahead))
+			b = wire.AppendBool(wire.AppendUint(wire.AppendInt(b, int64(*f.Ahead)), f.Used), f.IsSure)
 		}
 	}
 	return b
@@ -222,6 +225,7 @@ func (f *Ping) read(r *wire.Reader, c *coder) {
 	if f.Ahead = new(time.Duration(r.Int())); f.Ahead.Abs() >= reference.EndOfTime {
 		r.Fail("a time beyond the end of time")
 	}
+	f.Used, f.IsSure = reference.Time(r.UintBelow(reference.EndOfTime)), r.Bool()
 }
 
 func readVersion(r *wire.Reader) int { return int(r.UintBelow(1 << 31)) }

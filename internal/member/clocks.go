@@ -20,8 +20,8 @@ func (m *Member) shardTime() reference.Time {
 		if id == m.srv.Self.Server {
 			continue
 		}
-		if !union.IsBorneOut || !m.srv.BuildOf.Speaks(id, frame.ProtocolWithTime) {
-			t = min(t, m.srv.Peers.Watch(id, now).Time(now))
+		if p := m.srv.Peers.Watch(id, now); m.srv.Clock.IsLackedBy(p, now) || !m.srv.BuildOf.Speaks(id, frame.ProtocolWithTime) {
+			t = min(t, p.Time(now))
 		}
 	}
 	return t
@@ -51,7 +51,20 @@ func (m *Member) mayLeapBy() time.Duration {
 // Or, before rules 4, its memo or the version that it replaces might not last its term.
 func (m *Member) awaitsTime(q *reference.Request) bool {
 	isWrite := !q.IsRead() && (q.Step == nil || q.Step.Prepare && q.Step.Txn != nil)
-	return isWrite && (m.srv.Time().MayBeBehind || m.hasOlderRules() && (m.wouldBackdate(q) || m.hasOverdueTxn()))
+	return isWrite && (!m.isSureOfTime() || m.hasOlderRules() && (m.wouldBackdate(q) || m.hasOverdueTxn()))
+}
+
+// isSureOfTime reports whether no write on any shard can have been answered with a later time than this one's next entry will have.
+func (m *Member) isSureOfTime() bool {
+	isSure, now := m.srv.Time().IsSure, m.srv.Now()
+	for _, id := range m.epoch.Seats.Servers() {
+		var p *policy.Peer
+		if id != m.srv.Self.Server {
+			p = m.srv.Peers.Watch(id, now)
+		}
+		isSure = isSure && m.srv.Clock.IsSureBeside(p, now)
+	}
+	return isSure
 }
 
 // wouldBackdate reports whether a write must wait, since what it leaves would expire early if the shard's time leapt.

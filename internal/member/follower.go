@@ -105,6 +105,7 @@ func (f *follower) step() {
 			f.offers = slices.Delete(f.offers, 0, taken)
 			return
 		}
+		f.m.srv.Clock.Use(e.Time, f.m.srv.Now())
 		f.take(&f.offers[taken])
 	}
 	f.offers = slices.Delete(f.offers, 0, taken)

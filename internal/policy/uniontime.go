@@ -22,7 +22,7 @@ const (
 // That time runs by the server's timer, and goes on after a restart from where it stood. So it needs no wall clock, and setting one back changes nothing.
 // A server *announces* a later time only if most firms' clocks have passed it, or more firms announce it than can be rogues.
 // It *agrees* to a time that so many announce, since all who hear them will soon have it too.
-// One that is not heard counts as early, so no absence or cut can take the time ahead. After a restart, three firms' clocks can make up for a short outage.
+// One that is not heard counts as early, so no absence or cut can take the time ahead. suretime.go says when it is fit for writes.
 type UnionClock struct {
 	keepers      []timekeeper
 	half, rogues int // the weights of half of the firms, and of as many as may be rogues
@@ -31,10 +31,14 @@ type UnionClock struct {
 	at                time.Duration // when those were worked out
 	isBorneOut        bool
 	doubt             time.Duration
-	lacksMany         bool // more than the rogues' weight is not heard
 	isConfirmed       bool // most clocks have been heard not to be ahead
 	isNew             bool // the server had kept no time
 	listensUntil      time.Duration
+
+	attendance
+	isSure     bool
+	used       reference.Time
+	waitsUntil time.Duration // after a pause or a small fall
 
 	// What only this server announces is given up at each review, for the highest offset that was borne out since the one before.
 	highest    offset
@@ -62,7 +66,7 @@ type timekeeper struct {
 // Resume begins with the time that the server had when it last synced, or 0.
 func (u *UnionClock) Resume(kept reference.Time, now time.Duration) {
 	o := offsetOf(kept, now)
-	u.announced, u.agreed = o, o
+	u.announced, u.agreed, u.used = o, o, kept
 	u.takeAsSpread()
 	u.highest, u.reviewedAt, u.isNew, u.listensUntil = o, now, kept == 0, now+SpreadsWithin
 	if u.isNew {
@@ -93,19 +97,16 @@ func (u *UnionClock) Follow(c *charter.Charter, self charter.ID, peers *Peers, n
 
 // A Reading is what a [UnionClock] shows at one moment.
 type Reading struct {
-	// Announced is the time that the server tells others, and up to which it takes entries.
-	Announced reference.Time
+	TimeReport
 	// Agreed is the time that it gives entries. Unless that IsBorneOut by those who are heard now, a server that has restarted may lack it.
 	Agreed     reference.Time
 	IsBorneOut bool
-	// IsListening says that the server has only just started, and may yet hear of a later time.
+	// IsListening says that the server may be about to hear of a later time, as it has only just started or woken, or its time has fallen a little.
 	IsListening bool
 	// Spread is a time to which every server that hears the timekeepers agrees by now.
 	Spread reference.Time
 	// Doubt is by how much the time may yet leap because the union was down: two firms' clocks are so far ahead, and no majority has gainsaid them.
 	Doubt time.Duration
-	// MayBeBehind says that there is such doubt, and that those who are not heard are enough to have agreed on a later time.
-	MayBeBehind bool
 }
 
 // Read takes the server's wall clock and timer. Call it several times a second.
@@ -113,15 +114,30 @@ func (u *UnionClock) Read(wall reference.Time, now time.Duration) Reading {
 	if now-u.at >= reckonEvery {
 		u.reckon(offsetOf(wall, now), now)
 	}
-	return Reading{u.announced.at(now), u.agreed.at(now), u.isBorneOut, now < u.listensUntil, slices.Min(u.recent[:]).at(now + negligibleStep), u.doubt, u.doubt > usualSkew && u.lacksMany}
+	if u.isSure {
+		u.used = u.agreed.at(now)
+	}
+	return Reading{
+		TimeReport: TimeReport{Announced: u.announced.at(now), Used: u.used, IsSure: u.isSure},
+		Agreed:     u.agreed.at(now), IsBorneOut: u.isBorneOut, IsListening: now < max(u.listensUntil, u.waitsUntil),
+		Spread: slices.Min(u.recent[:]).at(now + negligibleStep), Doubt: u.doubt,
+	}
 }
 
 func (u *UnionClock) reckon(wall offset, now time.Duration) {
+	hasPaused := now-u.at > SpreadsWithin
+	if hasPaused && u.isSure && u.at >= u.waitsUntil { // not twice in a row, or a starved server would never lead
+		u.waitsUntil = now + 2*PingEvery
+	}
+	u.attend(now)
+
 	u.rank(wall, now, func(p *Peer) offset { return offsetOf(p.Clock(now), now) })
 	byClocks, byTwoFirms, mostAreAt := u.reachedBy(u.half), u.reachedBy(firmWeight), u.reachedBy(u.heard()-u.half-1)
-
-	u.lacksMany = 2*u.half-u.heard() > u.rogues
-	byThreeFirms := u.reachedIn(charter.Seats)
+	if u.mayBeSplit && !u.hearsOlder { // such a build goes by its clock in any case
+		byClocks = min(byClocks, u.latestSure)
+	}
+	// A server that restarts among few others takes the time from one that is sure, as far as three firms' clocks make that likely.
+	byThreeFirms := min(u.reachedIn(charter.Seats)+offset(ConfirmedWithin), u.latestSure)
 
 	// What is announced comes back. So nothing is allowed here for a ping's lateness, or servers could drive each other on.
 	u.rank(u.announced, now, func(p *Peer) offset { return u.announcedBy(p, p.announced, now) })
@@ -130,21 +146,19 @@ func (u *UnionClock) reckon(wall offset, now time.Duration) {
 	}
 	borneOut := max(byClocks, byThreeFirms, u.reachedBy(u.rogues)-offset(leak))
 	u.announced, u.highest = max(u.announced, borneOut), max(u.highest, borneOut)
-	if byClocks == unheard || now-u.at > SpreadsWithin { // cut off or paused, it cannot tell what is borne out
+	if u.mayBeSplit || hasPaused { // cut off or paused, it cannot tell what is borne out
 		u.highest, u.reviewedAt = u.announced, now
 	} else if now-u.reviewedAt >= reviewEvery {
 		u.announced, u.highest, u.reviewedAt = u.highest, borneOut, now
 	}
 
 	u.rank(u.announced, now, func(p *Peer) offset { return u.announcedBy(p, offsetOf(p.Time(now), now), now) })
-	agreed := u.reachedBy(u.rogues)
-	if u.isBorneOut = agreed != unheard; u.isBorneOut {
-		u.agreed = min(u.announced, agreed)
-	}
+	u.agree(min(u.announced, u.reachedBy(u.rogues)), now)
 	u.confirm(byClocks != unheard && mostAreAt <= u.agreed+offset(ConfirmedWithin), byTwoFirms)
 	if u.isConfirmed && !slices.ContainsFunc(u.keepers, func(k timekeeper) bool { return k.shows == unheard }) {
 		u.listensUntil = 0
 	}
+	u.isSure = u.isSure || u.canBeSure(byClocks, now)
 
 	if now/PingEvery != u.at/PingEvery {
 		copy(u.recent[1:], u.recent[:])
@@ -188,7 +202,7 @@ func (u *UnionClock) rank(own offset, now time.Duration, shows func(*Peer) offse
 		switch k := &u.keepers[i]; {
 		case k.peer == nil:
 			k.shows = own
-		case k.peer.clock == 0 || k.peer.IsSilent(now):
+		case !k.peer.showsTime(now):
 			k.shows = unheard
 		default:
 			k.shows = shows(k.peer)

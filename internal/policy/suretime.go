@@ -1,0 +1,139 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A server is *sure* of the union's time if it knows that no write anywhere has been answered with a later one. Only then does it order writes.
+// No wall clock can show that, since any may be slow. So each server tells the latest time that it may have *used*, and keeps that across a restart.
+//
+//   - A write takes servers of three firms. So a server becomes sure once fewer firms than that are unheard or have used a later time, or on the word of two that are sure.
+//   - While the unheard are enough to serve on their own, the union may be *split*. Both sides then go by their timers, and neither leaps or falls back.
+//   - Otherwise the time follows those who are heard, and a server whose time falls must become sure again.
+//
+// journal/bug-w3300-first-back-after-an-outage.md has the cost and the limits.
+
+// A TimeReport is what a ping says of the union's time.
+type TimeReport struct {
+	// Announced is the time that the server tells others, and up to which it takes entries.
+	Announced reference.Time
+	// Used is the latest that it may have vouched for.
+	Used   reference.Time
+	IsSure bool
+}
+
+// Use notes the time of an entry that the server takes. A rogue leader cannot make it claim more than it announces.
+func (u *UnionClock) Use(t reference.Time, now time.Duration) {
+	u.used = max(u.used, min(t, u.announced.at(now)))
+}
+
+// An attendance is what follows from who is heard, and who of those is sure.
+type attendance struct {
+	lacksMany  bool // more than the rogues' weight is not heard
+	mayBeSplit bool
+	hearsOlder bool // a build that keeps no time
+	latestSure offset
+	// These count an older build as sure.
+	manyAreSure bool // more than the rogues' weight
+	isWitnessed bool // three firms' timekeepers are sure, and so would tell of this time after an outage
+}
+
+func (u *UnionClock) attend(now time.Duration) {
+	u.rankUsed(now)
+	u.lacksMany = 2*u.half-u.heard() > u.rogues
+	u.mayBeSplit = u.lacksMany || u.areFirms(charter.Seats, func(k timekeeper) bool { return k.shows == unheard })
+
+	isOlder := func(k timekeeper) bool { return k.shows != unheard && k.peer != nil && !k.peer.keepsTime }
+	isSure := func(k timekeeper) bool {
+		return k.peer == nil && u.isSure || k.peer != nil && k.shows != unheard && k.peer.isSure || isOlder(k)
+	}
+	weight := 0
+	u.latestSure = unheard
+	for _, k := range u.keepers {
+		if isSure(k) {
+			weight, u.latestSure = weight+k.weight, max(u.latestSure, k.shows)
+		}
+	}
+	u.hearsOlder, u.manyAreSure, u.isWitnessed = u.areFirms(1, isOlder), weight > u.rogues, u.areFirms(charter.Seats, isSure)
+}
+
+func (u *UnionClock) rankUsed(now time.Duration) {
+	u.rank(offsetOf(u.used, now), now, func(p *Peer) offset { return p.used })
+}
+
+// agree takes the time that the timekeepers who are heard bear out, unless others may be going on with a later one.
+func (u *UnionClock) agree(to offset, now time.Duration) {
+	if u.isBorneOut = to != unheard; !u.isBorneOut {
+		return
+	}
+	switch fall := time.Duration(u.agreed - to); {
+	case !u.isSure || fall <= 0:
+	case u.mayBeSplit && (fall > usualSkew || !u.manyAreSure):
+		u.isBorneOut = fall <= usualSkew
+		return
+	case fall > usualSkew:
+		u.isSure = false
+	case fall > negligibleStep:
+		u.waitsUntil = max(u.waitsUntil, now+fall)
+	}
+	u.agreed = to
+}
+
+// canBeSure reports whether what is heard now shows that no write has a later time than the agreed one.
+func (u *UnionClock) canBeSure(byClocks offset, now time.Duration) bool {
+	limit := u.agreed + offset(negligibleStep)
+	if !u.isBorneOut || u.lacksMany && offsetOf(u.used, now) > limit {
+		return false
+	}
+	u.rankUsed(now)
+	mayBeLater := func(k timekeeper) bool { return k.shows == unheard || k.shows > limit }
+	assures := func(k timekeeper) bool {
+		return k.peer != nil && !mayBeLater(k) && (k.peer.isSure || !k.peer.keepsTime && u.isConfirmed)
+	}
+	isAboutToLeap := byClocks > u.agreed+offset(usualSkew)
+	return u.areFirms(2, assures) || !u.mayBeSplit && !isAboutToLeap && !u.areFirms(charter.Seats, mayBeLater)
+}
+
+// areFirms reports whether so many firms each have a timekeeper of some kind.
+func (u *UnionClock) areFirms(count int, is func(timekeeper) bool) bool {
+	firms := make([]charter.Firm, 0, charter.Seats)
+	for _, k := range u.keepers {
+		if len(firms) < count && is(k) && !slices.Contains(firms, k.firm) {
+			firms = append(firms, k.firm)
+		}
+	}
+	return len(firms) == count
+}
+
+// IsSureBeside reports whether the last reading is fit for the writes of a shard with some member, which is nil for this server.
+// One that hears few firms must heed its fellows: they may have come from the other side of a cut.
+func (u *UnionClock) IsSureBeside(p *Peer, now time.Duration) bool {
+	if !u.isSure || !u.isWitnessed && !slices.ContainsFunc(u.keepers, func(k timekeeper) bool { return k.peer == p }) {
+		return false
+	}
+	if p == nil || !p.keepsTime {
+		return true
+	}
+	hasUsedLater := u.lacksMany && p.used > u.agreed+offset(reckonEvery)
+	return !hasUsedLater && !u.IsLackedBy(p, now)
+}
+
+// IsLackedBy reports whether a peer is too far behind the agreed time to take entries with it, and may hear too few firms to catch up.
+func (u *UnionClock) IsLackedBy(p *Peer, now time.Duration) bool {
+	return !u.isBorneOut && u.agreed.at(now).Sub(p.Time(now)) > usualSkew
+}
+
+// Unheard lists the timekeepers that the server does not hear.
+func (u *UnionClock) Unheard(now time.Duration) (ids []charter.ID) {
+	for _, k := range u.keepers {
+		if k.peer != nil && !k.peer.showsTime(now) {
+			ids = append(ids, k.peer.ID)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
