@@ -51,20 +51,29 @@ func (m *Member) mayLeapBy() time.Duration {
 // Or, before rules 4, its memo or the version that it replaces might not last its term.
 func (m *Member) awaitsTime(q *reference.Request) bool {
 	isWrite := !q.IsRead() && (q.Step == nil || q.Step.Prepare && q.Step.Txn != nil)
-	return isWrite && (!m.isSureOfTime() || m.hasOlderRules() && (m.wouldBackdate(q) || m.hasOverdueTxn()))
+	return isWrite && (!m.isSureOfTime() || m.isAhead() || m.hasOlderRules() && (m.wouldBackdate(q) || m.hasOverdueTxn()))
 }
 
 // isSureOfTime reports whether no write on any shard can have been answered with a later time than this one's next entry will have.
 func (m *Member) isSureOfTime() bool {
 	isSure, now := m.srv.Time().IsSure, m.srv.Now()
+	if m.srv.Clock.HearsEnough() {
+		return isSure
+	}
 	for _, id := range m.epoch.Seats.Servers() {
 		var p *policy.Peer
 		if id != m.srv.Self.Server {
 			p = m.srv.Peers.Watch(id, now)
 		}
-		isSure = isSure && m.srv.Clock.IsSureBeside(p, now)
+		isSure = isSure && m.srv.Clock.IsSureBeside(p, m.isDraining(id), now)
 	}
 	return isSure
+}
+
+// isAhead reports whether the union's time has fallen behind the shard's clock, and will soon catch up. Until then, later writes elsewhere would get lower revisions.
+func (m *Member) isAhead() bool {
+	ahead := m.copy.Clock().Sub(m.srv.Time().Agreed)
+	return m.leader != nil && ahead > policy.SpreadsWithin/2 && ahead < mostAwaited
 }
 
 // wouldBackdate reports whether a write must wait, since what it leaves would expire early if the shard's time leapt.

@@ -11,7 +11,7 @@ import (
 // A server is *sure* of the union's time if it knows that no write anywhere has been answered with a later one. Only then does it order writes.
 // No wall clock can show that, since any may be slow. So each server tells the latest time that it may have *used*, and keeps that across a restart.
 //
-//   - A write takes servers of three firms. So a server becomes sure once fewer firms than that are unheard or have used a later time, or on the word of two that are sure.
+//   - A write takes servers of three firms. So a server becomes sure once fewer firms than that are unheard or have used a later time, or on the word of those that are sure.
 //   - While the unheard are enough to serve on their own, the union may be *split*. Both sides then go by their timers, and neither leaps or falls back.
 //   - Otherwise the time follows those who are heard, and a server whose time falls must become sure again.
 //
@@ -95,7 +95,8 @@ func (u *UnionClock) canBeSure(byClocks offset, now time.Duration) bool {
 		return k.peer != nil && !mayBeLater(k) && (k.peer.isSure || !k.peer.keepsTime && u.isConfirmed)
 	}
 	isAboutToLeap := byClocks > u.agreed+offset(usualSkew)
-	return u.areFirms(2, assures) || !u.mayBeSplit && !isAboutToLeap && !u.areFirms(charter.Seats, mayBeLater)
+	isAssured := u.areFirms(2, assures) || u.areFirms(1, assures) && u.doubt <= ConfirmedWithin // a rogue's word is not enough against the clocks
+	return isAssured || !u.mayBeSplit && !isAboutToLeap && !u.areFirms(charter.Seats, mayBeLater)
 }
 
 // areFirms reports whether so many firms each have a timekeeper of some kind.
@@ -109,17 +110,21 @@ func (u *UnionClock) areFirms(count int, is func(timekeeper) bool) bool {
 	return len(firms) == count
 }
 
+// HearsEnough reports whether the last reading holds for every shard, whoever its members are.
+func (u *UnionClock) HearsEnough() bool { return u.isWitnessed && u.isBorneOut && !u.lacksMany }
+
 // IsSureBeside reports whether the last reading is fit for the writes of a shard with some member, which is nil for this server.
 // One that hears few firms must heed its fellows: they may have come from the other side of a cut.
-func (u *UnionClock) IsSureBeside(p *Peer, now time.Duration) bool {
-	if !u.isSure || !u.isWitnessed && !slices.ContainsFunc(u.keepers, func(k timekeeper) bool { return k.peer == p }) {
+func (u *UnionClock) IsSureBeside(p *Peer, isDraining bool, now time.Duration) bool {
+	if !u.isSure || !u.isWitnessed && !isDraining && !slices.ContainsFunc(u.keepers, func(k timekeeper) bool { return k.peer == p }) {
 		return false
 	}
 	if p == nil || !p.keepsTime {
 		return true
 	}
 	hasUsedLater := u.lacksMany && p.used > u.agreed+offset(reckonEvery)
-	return !hasUsedLater && !u.IsLackedBy(p, now)
+	mayReturnBehind := !u.isBorneOut && p.IsSilent(now) // entries that wait for it would leave the shard ahead
+	return !hasUsedLater && !mayReturnBehind && !u.IsLackedBy(p, now)
 }
 
 // IsLackedBy reports whether a peer is too far behind the agreed time to take entries with it, and may hear too few firms to catch up.

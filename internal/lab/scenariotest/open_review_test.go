@@ -16,27 +16,6 @@ func TestTheFirstPaymentAfterALeapIsMade(t *testing.T) {
 	payOnceClocksAreRight(t, servers, false)
 }
 
-// W3300. Their slow clocks hide from a shard's servers that the others ran on without them.
-func TestSlowServersThatAreBackFirstBackdateNoWrite(t *testing.T) {
-	knownbug.Open(t, "W3300", "revision is lower")
-	playUnderRules(t, 2, func(s *wideScene) {
-		s.isBeyondPromise = true // the oracle judges by the true time
-		first := s.Charter().Home(0)
-		s.put(alice, s.key(0, 0), "old")
-		s.Kill(first[:]...)
-		s.Wait(15 * second)
-		earlier := s.put(alice, s.key(1, 0), "earlier")
-		s.Kill(servers...)
-		for _, id := range first {
-			s.SetClock(id, -30*second)
-		}
-		s.Start(first[:]...)
-		if later, err := s.try(alice, put(s.key(0, 0), "later"), 8*second); err == nil && later.Revision < earlier {
-			s.Error("the later put's revision is lower by", time.Duration(earlier-later.Revision))
-		}
-	})
-}
-
 // L3000.
 func TestARepeatAppliesOnceThoughMostClocksRanAhead(t *testing.T) {
 	t.Parallel()

@@ -164,34 +164,50 @@ func TestARestoreHidesNothingWhileRevisionsAreAhead(t *testing.T) {
 	})
 }
 
-// W3300 and H3301. All clocks are true. One shard's servers go down first, and come back first. They serve unless that takes too great a leap.
+// W3300, W3380 and H3301. One shard's servers go down first, and come back first, or its leader stays. They see the same after a short outage
+// as after a longer one with slow clocks, in which others have given out later revisions. So they must refuse writes in both.
 func TestServersThatAreBackFirstBackdateNoWrite(t *testing.T) {
 	t.Parallel()
-	for _, outage := range []time.Duration{0, 2 * time.Minute, time.Hour} {
-		t.Run(outage.String(), func(t *testing.T) {
+	for name, c := range map[string]struct {
+		outage, slow time.Duration
+		stay         int
+	}{
+		"at once": {}, "after minutes": {outage: 2 * time.Minute}, "after an hour": {outage: time.Hour},
+		"slow": {slow: 30 * second}, "a little slow": {slow: 5 * second}, "slow beside their leader": {slow: time.Hour, stay: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
 			playUnderRules(t, 2, func(s *wideScene) {
 				s.isBeyondPromise = true // the oracle judges by the true time
-				first, key := s.Charter().Home(0), s.key(0, 0)
+				first, key := new(s.Charter().Home(0))[c.stay:], s.key(0, 0)
 				s.put(alice, key, "old")
-				s.Kill(first[:]...)
+				s.Kill(first...)
 				s.Wait(15 * second)
 				earlier := s.put(alice, s.key(1, 0), "earlier")
-				s.Kill(servers...)
-				s.leapTo(outage)
-				s.Start(first[:]...)
-				if outage == time.Hour {
-					if _, err := s.try(alice, put(key, "early"), 8*second); err == nil {
-						s.Error("a put is answered")
-					}
-					s.expect(bob, key, "old")
-					s.Start(servers...)
+				s.Kill(slices.DeleteFunc(slices.Clone(servers), func(id charter.ID) bool { return id == s.Charter().Home(0)[0] })...)
+				s.leapTo(c.outage)
+				for _, id := range first {
+					s.SetClock(id, c.outage-c.slow)
 				}
+				s.Start(first...)
+				s.expectWritesToWait(key)
+				s.expect(bob, key, "old")
+				s.Start(servers...)
 				if later := s.put(alice, key, "later"); later < earlier {
 					s.Error("the later put's revision is lower by", time.Duration(earlier-later))
 				}
+				s.expect(bob, key, "later")
 			})
 		})
 	}
+}
+
+func (s *scene) expectWritesToWait(key string) {
+	s.Helper()
+	client := s.Charter().Clients()[0]
+	if _, err := s.try(client, put(key, "early"), 8*second); err == nil {
+		s.Error("a put is answered")
+	}
+	s.must(client, get(key))
 }
 
 // H3302. A shard's three servers are back alone, and one has kept an earlier time than the others. Each is only half of its firm.
@@ -204,6 +220,10 @@ func TestThreeServersWithDifferentTimesMakeTransactions(t *testing.T) {
 		s.Wait(30 * second)
 		s.Kill(s.Charter().Servers()...)
 		s.Start(slices.Concat(home[:], s.Charter().Councillors())...)
+		s.expectWritesToWait("k") // H3301
+		s.Start(slices.DeleteFunc(slices.Clone(s.Charter().Servers()), func(id charter.ID) bool {
+			return !slices.ContainsFunc(home[:], func(member charter.ID) bool { return s.Charter().Member(member).Firm == s.Charter().Member(id).Firm })
+		})...)
 		s.Wait(5 * second)
 		s.expectATransaction()
 	})
@@ -215,7 +235,9 @@ func TestThreeServersMakeTransactionsThoughOneHasKeptNoTime(t *testing.T) {
 		s.Kill(servers...)
 		s.Start(a, b)
 		s.wipe(c)
-		s.Wait(12 * second)
+		s.Wait(4 * second)
+		s.expectWritesToWait("k") // H3301
+		s.Start(servers[3:5]...)
 		s.expectATransaction()
 	})
 }

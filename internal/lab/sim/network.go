@@ -50,6 +50,7 @@ func (p *process) Send(to transport.Peer, f frame.Frame) {
 	if ping, is := f.(*frame.Ping); is && m != nil && m.misledBy != 0 {
 		late := *ping
 		late.Clock, late.Started = late.Clock-reference.Time(m.misledBy), late.Started-reference.Time(m.misledBy)
+		late.Used -= min(late.Used, reference.Time(m.misledBy))
 		f = &late
 	}
 	b, _ := frame.Encode(f)
