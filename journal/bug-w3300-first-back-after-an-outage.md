@@ -1,6 +1,6 @@
 # W3300 and H3301: servers that were back first served with the time of their crash
 
-> **Current.** W3300 and H3302 are fixed. H3301 remains for long outages. 13fd760d has none of them. With slow clocks W3300 [is open](no-fix-arguments.md).
+> **Current.** W3300, [W3380](bug-w3380-a-leader-that-stayed-up.md) and H3302 are fixed. H3301 is the price. 13fd760d does not pay it, and backdates beside any slow member.
 
 **Found by** an independent, model-run test of [the union's time](the-unions-time.md).
 
@@ -9,14 +9,30 @@ Under rules 3, after 65 s, they refused every write (H3301). If one had crashed 
 
 **Cause.** Only a majority of clocks could raise the time. Those three bore each other out in the one that they had kept.
 
-**The choice.** They see the same after a true outage as with [three fast clocks](bug-l3000-a-restart-lets-a-shard-leap.md). To leap can expire versions and leave the union ahead, and to serve without can reorder writes. Only waiting is never wrong.
+**What failed.** The first fix made writes wait if two firms' clocks showed an outage, and let three make up for ten minutes. Slow clocks [show none](no-fix-arguments.md), and nor do true ones once the time has run ahead.
+Our wrong guess was that some rule about clocks could tell that a time is late enough.
 
-**Fix.** Writes wait while no majority has confirmed the time, two firms' clocks are ahead of it, and enough firms are unheard to have agreed on a later one. Reads go on, and the server logs why.
-Three firms' clocks may make up for ten minutes past the time that the server or two firms have kept, since a mistake of that size costs little.
+**Fix.** A server orders writes only while it is [*sure*](../internal/policy/suretime.go) that none has been answered with a later time. No wall clock can make it so. Pings say whether the sender is sure, and the latest time that it may have *used*, which outlasts a restart.
 
-**Cost.** After a longer outage of all servers, an upgrade of all at once, or founding, writes need over half of the firms' servers (H3301). The error speaks of overload.
-Before rules 4, three fast clocks that start first can take ten minutes off memos and versions.
+1. A write takes three firms. So a server becomes sure once fewer than three have a timekeeper that is unheard or has used a later time, and under a third of all are unheard. A later time is waited out.
+2. It also does on the word of two firms that are sure, or of one if two firms' clocks do not gainsay that.
+3. While more are unheard than rule 1 allows, they may be serving. Then clocks raise nobody beyond a sure server's time, and a sure server's time does not fall. So both sides of a cut go on alike.
+4. Otherwise a server whose time falls by over 200 ms must become sure again. It waits out a smaller fall, and up to ten seconds by which a shard is ahead.
 
-**Limit.** If the clocks of those who are back first are behind their kept time, nothing shows them an outage, and writes can still be reordered.
+**Why H3301 is necessary.** Three servers restart with the time T on their disks, and their clocks show T + 60 s. Either all were down for 60 s, or for 100 s, in which three others served, and these clocks are 40 s slow.
+They see the same in both, and in the second any write is backdated. Promise 50 allows any clocks, so they must refuse in the first too.
 
-**Tests.** `TestThreeServersMakeTransactionsThoughOneHasKeptNoTime`, `TestThreeServersWithDifferentTimesMakeTransactions`, `TestServersThatAreBackFirstBackdateNoWrite`.
+**Cost.**
+
+- After founding, or once every server that runs has restarted with no sure one left, writes wait until all but two firms' timekeepers run: all but one, of four to six firms with a server each. Three dead machines of three firms are enough for that. Reads go on.
+- The log names them. To start one on an empty disk, or to drain or evict it, ends the wait. The caller's error speaks of overload.
+- Meanwhile, as with three firms down, the time follows no clock that is set right.
+- A shard with a member that is no timekeeper takes writes only while three firms' timekeepers are heard.
+- A ping has up to ten more bytes.
+
+**Limits,** by reading. Rule 1 counts on one of a write's three members. If two are unheard, and the third has lost its disk, lies, drains or runs 13fd760d, only most clocks keep the order, as before.
+A leap in the second before a cut is noticed is [W2940](bug-w2940-servers-disagree-on-the-time.md).
+
+**Tests.** `TestNoOutageReordersWrites` stops and starts any servers with any clocks, among cuts, pauses and amendments, with 4, 6 and 8 firms. Before this fix 31 of 40 seeds reordered puts. With our first try 2 did,
+as a leader went on ordering puts for a dead follower, which left its shard ahead. Now none of 200 does.
+`TestServersThatAreBackFirstBackdateNoWrite` demands the refusal, as do `TestThreeServersMakeTransactionsThoughOneHasKeptNoTime` and `TestThreeServersWithDifferentTimesMakeTransactions`.

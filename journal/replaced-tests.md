@@ -1415,3 +1415,10 @@ The old forms of L641's and K9's tests pass.
 The amendment in `TestOneServersAbsenceHandsNoShardToFastClocks` adds a step before the same assertion, and a shard's clock never goes back, so an earlier leap would still show.
 
 **L3323, by its author.** The marked test demanded that the council certify no era. A block cannot be recalled, so its successor of the same name demands that the era answer no call, and that every write is then read back.
+
+## The sure time
+
+These had a minority write after all servers had restarted, which [cannot be told from W3300](bug-w3300-first-back-after-an-outage.md). Each now demands that the put is refused and a get answered, starts more servers, and goes on as before.
+
+- `TestServersThatAreBackFirstBackdateNoWrite`, which has also taken in W3300's marked test.
+- `TestThreeServersWithDifferentTimesMakeTransactions` and `TestThreeServersMakeTransactionsThoughOneHasKeptNoTime`.

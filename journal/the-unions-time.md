@@ -28,7 +28,7 @@ Each firm's first four servers are *timekeepers*, and share its one weight. One 
 3. For 700 ms after the agreed time has stepped, a leader holds each receipt until the old time has reached its revision, or those 700 ms are over.
 4. Under rules 4 a step of over a minute ages no version or value, and a memo only by that minute. That is in the reference, so it holds whatever all clocks show.
 5. Under earlier rules a leap ages them all. So writes [wait while one can be seen coming](bug-l3002-half-of-the-clocks-slow.md).
-6. A minority that is back first from an outage [leaps by ten minutes at most, or takes no writes](bug-w3300-first-back-after-an-outage.md). That is the one exception to the majority.
+6. Writes wait unless their leader is [sure that none has had a later time](bug-w3300-first-back-after-an-outage.md). While three firms are unheard, the time neither leaps nor falls.
 
 A shard goes by its earliest member only if one is of 13fd760d, or if its leader hears too few firms for rule 2. An older leader is told the announced time as its follower's clock.
 
