@@ -161,6 +161,7 @@ func (m *Machine) expireMemos(o *Outcome, requests int) {
 		m.state.fail(r.Done())
 		if m.hasLapsed(q.oldest) {
 			o.IsUnsound = o.IsUnsound || IsRecordKey(memo)
+			o.Lapses = append(o.Lapses, Lapse{memo, q.oldest, min(m.memoLife(), LongestMemo)})
 			m.state.remove(memo)
 			m.state.remove(key)
 			q.first++
@@ -182,13 +183,15 @@ func (m *Machine) noteLeap(from Time) {
 // memoClock is the clock by which memos age.
 func (m *Machine) memoClock() Time { return m.header.clock - m.header.leapt }
 
-func (m *Machine) hasLapsed(made Time) bool {
+func (m *Machine) hasLapsed(made Time) bool { return m.memoClock().Sub(made) > m.memoLife() }
+
+func (m *Machine) memoLife() time.Duration {
 	life := HistoryWindow
 	if m.terms.Rules() >= rulesLongMemos {
-		life = 24 * time.Hour
+		life = LongestMemo
 	}
 	if m.terms.Rules() >= charter.FourthRules {
 		life += memoSlack
 	}
-	return m.memoClock().Sub(made) > life
+	return life
 }

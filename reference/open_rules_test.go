@@ -60,15 +60,3 @@ func TestARefusedBlankPutLeavesItsKeyUnusedUnderEarlierRules(t *testing.T) {
 	b.expect(b.Step(c.Put(elsewhere, "", referencetest.If(0), referencetest.Idempotent("once"))), "conflict")
 	b.expect(b.Step(c.Put(elsewhere, "meant", referencetest.Idempotent("once"))), "ok")
 }
-
-func TestALeapBarsNoClientThatWasOnceFast(t *testing.T) {
-	knownbug.Open(t, "H3303", "a write by a true clock")
-	r, c := newRig(founded), referencetest.NewClient(founded, "c2", 0)
-	r.amend(setRules(charter.FourthRules))
-	truth := r.now
-	r.call(c.Put(keyOf("k"), "v", signedAt(truth+hour)))
-	r.idle(2*week, 10)
-	if status := r.call(c.Put(keyOf("k"), "v", signedAt(truth+1))).Status; status != reference.OK {
-		t.Error("a write by a true clock gets", status)
-	}
-}

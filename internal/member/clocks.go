@@ -48,10 +48,10 @@ func (m *Member) mayLeapBy() time.Duration {
 }
 
 // awaitsTime reports whether a client's write must wait. It might get a lower revision than one before an outage.
-// Or, before rules 4, its memo or the version that it replaces might not last its term.
+// Or, before rules 4, its memo or the version that it replaces might not last its term, or its first copy's memo has not.
 func (m *Member) awaitsTime(q *reference.Request) bool {
 	isWrite := !q.IsRead() && (q.Step == nil || q.Step.Prepare && q.Step.Txn != nil)
-	return isWrite && (!m.isSureOfTime() || m.isAhead() || m.hasOlderRules() && (m.wouldBackdate(q) || m.hasOverdueTxn()))
+	return isWrite && (!m.isSureOfTime() || m.isAhead() || m.mayRepeatUnseen(q) || m.hasOlderRules() && (m.wouldBackdate(q) || m.hasOverdueTxn()))
 }
 
 // isSureOfTime reports whether no write on any shard can have been answered with a later time than this one's next entry will have.

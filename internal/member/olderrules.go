@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // The results of rules 1 to 3 never change. This file keeps from the ledger, and from readers, what those would get wrong.
@@ -69,12 +70,22 @@ func (m *Member) chargeBlindAdds(q *reference.Request) (fits bool) {
 
 // noteEraTime keeps the first time that it sees the members of its era give an entry.
 func (m *Member) noteEraTime(o *reference.Outcome) {
-	if m.epoch.Era == 0 || m.eraSeenAt != 0 {
+	if m.epoch.Era == 0 || m.loadEraTime() != 0 {
 		return
 	}
 	if e := m.copy.Entry(o.Point.Index); e != nil && e.Time > 1 && e.Era == m.epoch.Era {
 		m.eraSeenAt = e.Time
+		m.srv.KeepNote(m.shard, []byte{noteEra}, wire.AppendUint(wire.AppendCount(nil, e.Era), e.Time))
 	}
+}
+
+func (m *Member) loadEraTime() reference.Time {
+	if m.eraSeenAt == 0 {
+		if r := wire.NewReader(m.srv.Note(m.shard, []byte{noteEra})); int(r.Uint32()) == m.epoch.Era {
+			m.eraSeenAt = reference.Time(r.Uint())
+		}
+	}
+	return m.eraSeenAt
 }
 
 // ReadableFrom is [Member.Recovered] for readers. If the state does not say when a restore took effect, and its own time may be backdated,
@@ -87,7 +98,7 @@ func (m *Member) ReadableFrom() uint64 {
 	}
 	ahead := max(0, m.copy.Clock().Sub(m.clock())) // it lapses by wall clocks
 	latest := min(m.copy.Clock(), reference.TimeOf(r.Time.Add(closing.RecoveryLapse+ahead)))
-	if m.eraSeenAt != 0 {
+	if m.loadEraTime() != 0 {
 		latest = min(latest, m.eraSeenAt)
 	}
 	return max(m.Recovered(), uint64(latest))

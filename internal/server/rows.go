@@ -28,6 +28,7 @@ const (
 	rowBase        = 'B' // shard era epoch → the index of that epoch's base
 	rowAwaited     = 'S' // shard → an epoch, and the servers for which its `recover` waits
 	rowTrail       = 'L' // shard place → a [frame.Trail]
+	rowNote        = 'M' // shard name → what package member notes where earlier rules keep too little
 	rowWitness     = 'C' // what package witness keeps of past epochs
 	rowEvidence    = 'X' // name → an evidence file
 	rowHeldSince   = 'W' // name → when that was first held, in seconds since 1970

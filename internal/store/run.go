@@ -101,6 +101,9 @@ func (c *Copy) AwaitsCommit() bool {
 
 // Records are a shard's state after some entry.
 type Records interface {
+	MemoOf(*reference.Request) (wire.Hash, bool)
+	MayLapse(memo wire.Hash, by reference.Time) (made reference.Time, may bool)
+	HasHadMemos() bool
 	Clock() reference.Time
 	Recovered() reference.Time
 	HasOpened(era int) bool

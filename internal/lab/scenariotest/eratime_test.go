@@ -102,3 +102,23 @@ func TestARecoverFromAWrongClockIsHeldBack(t *testing.T) {
 		s.expect(bob, "k", "old")
 	})
 }
+
+// H3368.
+func TestARestartAfterARestoreCompactsNothingUnderEarlierRules(t *testing.T) {
+	play(t, sim.Setting{Rules: thirdRules}, func(s *scene) {
+		s.loseAllSince(func() { s.put(alice, "k", "lost") })
+		s.put(alice, "k", "first")
+		s.awaitHome()
+		s.Wait(5 * second)
+		revision := s.put(alice, "k", "new")
+		s.expectListing(revision, "k=new")
+		s.Wait(90 * second)
+		s.Kill(servers...)
+		s.Start(servers...)
+		s.put(alice, "k", "newer")
+		if _, err := outcomeOf(s, s.Session(bob).Range, session.Range{Span: everything, Revision: revision}); err != nil {
+			s.Fatal("after the restarts:", err)
+		}
+		s.expectListing(revision, "k=new")
+	})
+}

@@ -10,27 +10,6 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-// H3368.
-func TestARestartAfterARestoreCompactsNothingUnderEarlierRules(t *testing.T) {
-	knownbug.Open(t, "H3368", "after the restarts: "+session.ErrCompacted.Error())
-	play(t, sim.Setting{Rules: thirdRules}, func(s *scene) {
-		s.loseAllSince(func() { s.put(alice, "k", "lost") })
-		s.put(alice, "k", "first")
-		s.awaitHome()
-		s.Wait(5 * second)
-		revision := s.put(alice, "k", "new")
-		s.expectListing(revision, "k=new")
-		s.Wait(90 * second)
-		s.Kill(servers...)
-		s.Start(servers...)
-		s.put(alice, "k", "newer")
-		if _, err := outcomeOf(s, s.Session(bob).Range, session.Range{Span: everything, Revision: revision}); err != nil {
-			s.Fatal("after the restarts:", err)
-		}
-		s.expectListing(revision, "k=new")
-	})
-}
-
 // H3363. The payee spends each credit, so its balance stays far from overflow.
 func TestLargeHonestCreditsGoOnUnderEarlierRules(t *testing.T) {
 	knownbug.Open(t, "H3363", "others: <nil>, "+session.ErrUnknown.Error())
