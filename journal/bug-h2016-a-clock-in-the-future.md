@@ -1,6 +1,6 @@
 # H2016: one shard's clock in the future stops transactions
 
-> **Current.** Fixed, but for a client's first transaction after a leap (`TestTheFirstPaymentAfterALeapIsMade`). So is H3004, in which the fast clocks were most of the timekeepers.
+> **Current.** Fixed. So is H3004, in which the fast clocks were most of the timekeepers.
 
 **Found by** an independent, model-run test of other stores' public reports.
 
@@ -10,4 +10,8 @@
 
 **Fix.** All shards go by [the union's time](the-unions-time.md). If most clocks take that ahead, it runs on from there, and so do payments. Under rules 4 nothing expires by it.
 
-**Tests.** `TestPaymentsGoOnOnceClocksThatRanAheadAreRight`, `TestPaymentsGoOnOnceMostClocksAreSetBack`.
+A client that had not heard of the leap then gave its next transaction a deadline that was long past, of which a shard can only say that it may have forgotten it. Now it first reads one shard's clock, if it has heard none for a second.
+
+**Cost.** A transaction of an idle client takes one more round, with no sync. One that is under way during a leap, or begins within a second of it, can still be "unknown", as in an outage.
+
+**Tests.** `TestTheFirstPaymentAfterALeapIsMade`, `TestPaymentsGoOnOnceClocksThatRanAheadAreRight`, `TestPaymentsGoOnOnceMostClocksAreSetBack`.

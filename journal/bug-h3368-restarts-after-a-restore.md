@@ -1,6 +1,6 @@
 # H3368: restarts make revisions from after a restore "compacted"
 
-> **Current.** Open, for a restore before rules 4.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test of load.
 
@@ -8,12 +8,12 @@
 
 **Cause.** The fix of [W2026](bug-w2026-a-drafters-slow-clock.md) keeps the time of an era's first entry only in memory. A restarted member takes the first that it sees afterwards, up to an hour after the `recover`.
 
-These were weighed on paper, and none was built.
+**Fix.** The member keeps that time in a row of its own.
 
 | Option | Verdict |
 |---|---|
 | Trust the `recover`'s own time after a restart | W2026 returns |
 | Save the time in the member's row | 13fd760d could not read that row, and before rules 4 a firm may go back |
-| Save it apart, or find it in the ledger | Left to try. Neither helps a member that has filled since |
+| Save it apart | Built. A member that has filled since still goes by the first entry that it saw |
 
-**Test.** `TestARestartAfterARestoreCompactsNothingUnderEarlierRules` is marked.
+**Test.** `TestARestartAfterARestoreCompactsNothingUnderEarlierRules`.

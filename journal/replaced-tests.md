@@ -1422,3 +1422,8 @@ These had a minority write after all servers had restarted, which [cannot be tol
 
 - `TestServersThatAreBackFirstBackdateNoWrite`, which has also taken in W3300's marked test.
 - `TestThreeServersWithDifferentTimesMakeTransactions` and `TestThreeServersMakeTransactionsThoughOneHasKeptNoTime`.
+
+## Leaps
+
+- H3303's marked test is deleted, since it had no leap. It let two weeks pass hour by hour, and then wrote with a time from before them, which is the threat model's clock that goes back by over a week. `TestALeapOfTheClockMakesNoSessionIdle` has the leap.
+- L3000's marked test demanded that the repeat is answered. `TestFastClocksLetNoRepeatApplyUnderEarlierRules` demands that it fails, and reads the balance back.

@@ -55,7 +55,7 @@ The simulator also found that a held receipt, given out in one shard's step, cou
 - Calls wait up to 700 ms after a step, and on a leader that has just started.
 - Under rules 4, versions and values outlast their shard's outage by its length.
 - A time that most clocks have taken ahead stays ahead, and falls back by only seconds a day. Disks keep ledgers and garbage that much longer, since a server frees nothing before its own clock agrees.
-- After a leap, a client's first transaction can end as "unknown".
+- A transaction that is under way during a leap can end as "unknown".
 
 ## Limits
 
