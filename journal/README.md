@@ -258,7 +258,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w2621-two-fast-clocks.md](bug-w2621-two-fast-clocks.md): two fast clocks put a shard's writes after later ones.
 - [bug-h2800-forwarded-call-forgotten.md](bug-h2800-forwarded-call-forgotten.md): a follower forgot the call that its leader ignored.
 - [bug-w3367-a-repeat-called-invalid.md](bug-w3367-a-repeat-called-invalid.md): after a restore, the repeat of a transaction that had applied heard "invalid".
-- [bug-h3368-restarts-after-a-restore.md](bug-h3368-restarts-after-a-restore.md): open: restarts make revisions from after a restore "compacted".
+- [bug-h3368-restarts-after-a-restore.md](bug-h3368-restarts-after-a-restore.md): restarts made revisions from after a restore "compacted".
 - [bug-w3100-denied-read-of-the-past.md](bug-w3100-denied-read-of-the-past.md): a repeat whose read at a revision was denied heard "no effect".
 - [bug-h3142-a-repeat-backdates.md](bug-h3142-a-repeat-backdates.md): after a repeat, a restarted gateway left new payments in doubt.
 - [bug-h3101-quota-miscounts.md](bug-h3101-quota-miscounts.md): a quota counted records that were gone, or older than itself.

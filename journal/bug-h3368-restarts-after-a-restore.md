@@ -14,6 +14,6 @@
 |---|---|
 | Trust the `recover`'s own time after a restart | W2026 returns |
 | Save the time in the member's row | 13fd760d could not read that row, and before rules 4 a firm may go back |
-| Save it apart | Built. A member that has filled since still goes by the first entry that it saw |
+| Save it apart | Built. A member that has filled since still goes by the first entry that it saw. A client believes that only of two |
 
 **Test.** `TestARestartAfterARestoreCompactsNothingUnderEarlierRules`.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
@@ -93,6 +94,41 @@ func TestARefilledLeaderAppliesNoRepeatAfterALeapUnderEarlierRules(t *testing.T)
 		s.awaitHome()
 		_, _ = s.beginTxn(keyedCredit)()
 	})
+}
+
+// L3000. The refusal ends when the memo would have. Here the memo is as good as over when the leap comes.
+func TestAKeyThatALeapHasEndedIsFreeInTimeUnderEarlierRules(t *testing.T) {
+	t.Parallel()
+	playOn(t, sim.Setting{Shards: 1, Rules: thirdRules}, func(s *wideScene) {
+		s.isBeyondPromise = true // the oracle judges by the true time
+		s.openAccounts("0", "payee")
+		s.mustCommit(keyedCredit)
+		s.elapseTo(reference.LongestMemo - time.Minute)
+		s.leapTo(reference.LongestMemo + 2*time.Minute)
+		s.expectNoRepeat()
+		s.Wait(30 * second)
+		s.forget(alice)
+		if s.mustCommit(keyedCredit); s.onAccount(get("payee"), 5) != "2" {
+			s.Error("the key cannot be used anew")
+		}
+	})
+}
+
+// elapseTo is leapTo for time that is meant to have really passed: the servers lose their notes of the leap.
+func (s *scene) elapseTo(d time.Duration) {
+	s.leapTo(d)
+	for until := s.Wall().Add(12 * second); s.Wall().Before(until); s.Wait(second) { // for a checkpoint, or they would run it again
+		s.put(bob, "elapsed", "v")
+	}
+	s.Kill(servers...)
+	for _, id := range servers {
+		image := s.Image(id)
+		if image.DeleteRange([]byte{'M'}, []byte{'N'}); disk.CommitAndSync(image) != nil {
+			s.Fatal("the notes stay")
+		}
+		s.StartOn(id, image)
+	}
+	s.put(bob, "elapsed", "v")
 }
 
 func (s *scene) expectNoRepeat() {

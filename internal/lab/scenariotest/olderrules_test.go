@@ -107,7 +107,7 @@ func TestAChainsOutcomeIsFoundForADayUnderEarlierRules(t *testing.T) {
 					Then: []session.Action{{Kind: reference.Put, Key: bill, Value: []byte("paid")}}, Else: otherwise,
 				}
 				payAfter := func(d time.Duration, tries int) (*session.TxnResult, error) {
-					s.leapTo(d)
+					s.elapseTo(d)
 					s.forget(alice)
 					return s.compare(payment, tries, due)
 				}
