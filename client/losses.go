@@ -5,6 +5,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/closing"
+	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -21,13 +22,9 @@ type loss struct {
 func lossesOf(c *charter.Charter, ahead time.Duration) map[charter.Shard][]*loss {
 	losses := map[charter.Shard][]*loss{}
 	for shard := range charter.Shard(c.Shards()) {
-		for r := c.NewestRecovery(shard); r != nil; r = c.At(r.Era - 1).NewestRecovery(shard) {
-			then := c.At(r.Era)
-			origin, _ := then.Origin(shard)
-			if isWhole := origin.IsWhole && then.Founding().Version() == r.Era; r.Survivor == 0 && !isWhole {
-				dated, lapsed := reference.TimeOf(r.Time), reference.TimeOf(r.Time.Add(closing.RecoveryLapse+ahead))
-				losses[shard] = append(losses[shard], &loss{base: r.BaseIndex, dated: uint64(dated), firstNew: uint64(lapsed)})
-			}
+		for _, r := range ranking.LossyRestores(c, shard) {
+			dated, lapsed := reference.TimeOf(r.Time), reference.TimeOf(r.Time.Add(closing.RecoveryLapse+ahead))
+			losses[shard] = append(losses[shard], &loss{base: r.BaseIndex, dated: uint64(dated), firstNew: uint64(lapsed)})
 		}
 	}
 	return losses

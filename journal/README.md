@@ -447,6 +447,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l3140-a-predecessors-backups-left-out.md](bug-l3140-a-predecessors-backups-left-out.md): a second succession refused the backups from before the first.
 - [bug-l3143-versions-below-a-hole.md](bug-l3143-versions-below-a-hole.md): after a restore, refills dropped the histories that an older backup had brought.
 - [bug-l3144-a-retired-servers-backup.md](bug-l3144-a-retired-servers-backup.md): a retired server's backup was useless without its key.
+- [bug-h3471-small-leads-of-restores.md](bug-h3471-small-leads-of-restores.md): small leads of restores and earlier rules.
+- [bug-w3470-a-shortfall-by-a-cut-history.md](bug-w3470-a-shortfall-by-a-cut-history.md): a false "short" could be confirmed by a history that a restore had cut.
+- [bug-l3441-a-retired-servers-own-disk.md](bug-l3441-a-retired-servers-own-disk.md): a retired server's own disk was useless without its key.
 - [bug-h3145-a-disk-that-kept-hiding.md](bug-h3145-a-disk-that-kept-hiding.md): a disk kept turning "not shown", so no `recover` was advised.
 - [bug-l3320-an-evicted-servers-backup.md](bug-l3320-an-evicted-servers-backup.md): an empty shard was advised beside an evicted server's backup.
 - [bug-l3321-a-tail-set-aside.md](bug-l3321-a-tail-set-aside.md): a surviving stand-in cost a replaced member its last writes.

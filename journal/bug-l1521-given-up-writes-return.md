@@ -1,6 +1,6 @@
 # L1521: restoring a backup from before a lossy `recover` brings given-up writes back
 
-> **Current.** Fixed for a `recover` within `retention`. No fix is possible once the older values have expired.
+> **Current.** Fixed within `retention`, for a `recover` and for a successor whose disks know of the restore. No fix is possible once the older values have expired.
 
 **Found by** the project's own scenarios and simulator.
 
@@ -16,6 +16,12 @@ So either all of them return, or the kept ones are lost with them. To lose nothi
 **Within `retention`.** Such a backup still has a root below the earlier base, and the ledger from there. Its frozen copy now supplies just that to an empty member or home server, and the advice waits for it.
 Taking the copy itself back would undo stored checkpoints, which the store never does, and erase the last trace of acknowledged writes.
 
-**A successor** is proposed from descriptions, with no server running, and is signed before any disk could be rewound. It still begins at the backup's end, and says that writes may return. That is open.
+**A successor** is signed before any disk could be rewound. So a description now says how far back its disk can supply, and `charter succeed` proposes the earlier base (`internal/backup/rewind.go`).
+The copy is adopted with `--accept-frozen`, and supplies the others. If two home servers have such copies, the shard waits until one is discarded.
 
-**Tests.** `TestASecondRestoreGoesBackWithinItsBackupsLedger`, `TestASecondRestoreRevivesNothingThatItNeedNot` and `TestASecondRestoreKeepsWhatTheFirstKept`.
+That needs a disk which knows a certified epoch of the restore's era, as a frozen copy does. The charter does not say whether a `recover` was used.
+Going by the charter alone would lose acknowledged writes whenever the council died first (`TestASuccessorKeepsWhatAnUnusedRestoreWouldHaveGivenUp`).
+With only a backup from before the restore, both runs give the command the same files, so no fix can be whole. It could be narrowed if outsiders noted each restore's first epoch, which was not built.
+`TestASuccessorGoesBackWithinItsBackupsLedger` stays marked.
+
+**Tests.** `TestASuccessorRevivesNothingOnceADiskShowsTheRestore`, `TestASuccessorWithTwoFrozenMembersRevivesNothing`, `TestASecondRestoreGoesBackWithinItsBackupsLedger`, `TestASecondRestoreRevivesNothingThatItNeedNot` and `TestASecondRestoreKeepsWhatTheFirstKept`.

@@ -1,6 +1,6 @@
 # W2743: a key that a restore has lost whole counts its versions from 1 again
 
-> **Current.** Open. The number must repeat while a new key begins at version 1, though [the guard could be refused](no-fix-arguments.md).
+> **Current.** Fixed: the guard is refused. The number itself must repeat while a new key begins at version 1.
 
 **Found by** an independent, model-run test of the operator's tools, at e2e232e6. It is a rest of W185.
 
@@ -8,10 +8,14 @@
 
 **Cause.** Only a key that exists leaps.
 
-**The attempt.** Absent keys were made to leap too. The marked test then passed, but a key that had never existed began at version 4294967297. Programs take version 1 to mean that a key is new, so that was undone.
+**The first attempt.** Absent keys were made to leap too. The marked test then passed, but a key that had never existed began at version 4294967297. Programs take version 1 to mean that a key is new, so that was undone.
 
-**Why nothing else can work.** Take two runs with the same backup. In one the key is created afterwards, and in the other it is not. The restored disks, the charter and the next put are the same in both, so the version is too.
-etcd's API demands 1 in the second (`TestANewKeyOnARestoredShardBeginsAtVersionOne`). A guard on that version is the same request in both as well, so refusing it would refuse every such guard for good.
-The same repeat follows any delete, so a guard that must tell two lives of a key apart compares revisions.
+**Why the number must repeat.** Take two runs with the same backup. In one the key is created afterwards, and in the other it is not. The restored disks, the charter and the next put are the same in both, so the version is too.
+etcd's API demands 1 in the second (`TestANewKeyOnARestoredShardBeginsAtVersionOne`).
 
-**Test.** `TestNoVersionRepeatsOfAKeyThatARestoreHasLostWhole`, which is marked as expected to fail.
+**Fix.** On a shard with a lossy restore, a transaction that asks whether a version is the same reads its keys first, as one that compares values does (`internal/comparing/lives.go`).
+It is refused as invalid if the version matches, and the key was created since the first such restore. Keys that were kept, versions that have leapt, and guards that also compare a revision work as before.
+
+**Cost.** For good, a bare guard on the version of any newer key of that shard is refused, since each may have had a lost life. Other such guards take a further read. A `recover` that was never used counts too.
+
+**Tests.** `TestNoGuardHoldsOnTheVersionOfAKeyThatARestoreHasLostWhole`, `TestVersionsOfAKeyThatARestoreHasKeptAreStillCompared` and `TestVersionsAreComparedInASuccessorThatHasLostNothing`.

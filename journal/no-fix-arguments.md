@@ -13,7 +13,7 @@ Verdicts that name a test were run in the simulator or a unit test, and not on r
 | [W3300](bug-w3300-first-back-after-an-outage.md), slow clocks that are back first | Nothing shows them an outage | They know that they have restarted, and that enough firms are unheard to have agreed on a later time. They could wait, as for H3301. With three clocks 30 s slow, a later put's revision was 15 s lower, after no long outage | Since fixed: `TestServersThatAreBackFirstBackdateNoWrite` |
 | L3000, [most clocks ahead](the-unions-time.md) before rules 4 | It looks like an outage | It does, but no rule obliges a leader to leap after an outage either. It could refuse until the switch of rules. Clocks that were a day ahead for 3 s let a repeat pay twice. Under rules 4 it paid once | Since fixed in part: `TestFastClocksLetNoRepeatApplyUnderEarlierRules` |
 | [W185](bug-w185-a-version-repeats.md), across the switch to rules 4 | None was given | The charter shows that the restore came first, so the refusal can go on. A guard on a lost version held for another value | Since fixed: `TestNoVersionIsComparedAfterARestoreUnderEarlierRules` |
-| [W2743](bug-w2743-a-lost-keys-version.md), the guard | To refuse it is to refuse all such guards for good | That is a cost, which W185's fix pays under earlier rules. That the number itself must repeat stands | It was already open |
+| [W2743](bug-w2743-a-lost-keys-version.md), the guard | To refuse it is to refuse all such guards for good | That is a cost, which W185's fix pays under earlier rules. That the number itself must repeat stands | Since fixed: `TestNoGuardHoldsOnTheVersionOfAKeyThatARestoreHasLostWhole` |
 
 ## They stood
 

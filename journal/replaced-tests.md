@@ -1428,3 +1428,5 @@ These had a minority write after all servers had restarted, which [cannot be tol
 - H3303's marked test is deleted, since it had no leap. It let two weeks pass hour by hour, and then wrote with a time from before them, which is the threat model's clock that goes back by over a week. `TestALeapOfTheClockMakesNoSessionIdle` has the leap.
 - L3000's marked test demanded that the repeat is answered. `TestFastClocksLetNoRepeatApplyUnderEarlierRules` demands that it fails, and reads the balance back.
 - `TestAChainsOutcomeIsFoundForADayUnderEarlierRules` let a day pass by a leap, after which the repeat is now refused sooner. Its servers now lose their notes of that leap, and it demands the same.
+
+**W2743, by its author.** The marked test demanded that the number does not repeat, which contradicts `TestANewKeyOnARestoredShardBeginsAtVersionOne`. `TestNoGuardHoldsOnTheVersionOfAKeyThatARestoreHasLostWhole` demands that the guard is refused, and reads the value back.

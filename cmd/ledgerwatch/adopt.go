@@ -23,7 +23,7 @@ type adoption struct {
 func adoptCommand() *cobra.Command {
 	cmd := cli.Reporting(&cobra.Command{
 		Use: "adopt --charter FILE --data DIR", Short: "Move a server's disk or backup into a successor union, or to its new key, for good", Args: cobra.NoArgs,
-		Long: "The disk can never again serve the old union or key, so keep another copy of a backup. It is safe to run this again.",
+		Long: "The disk can never again serve the old union or key, so keep another copy of a backup. It is safe to run this again. A retired server's disk passes to any server of its firm.",
 	})
 	var charterPath, dir string
 	charterFlag(cmd, &charterPath)
@@ -59,6 +59,9 @@ func adoptCommand() *cobra.Command {
 			return err
 		}
 		text := fmt.Sprintf("%s is now the disk of %s in union %.16s.\n", dir, r.Server, c.Union())
+		if c.Named(r.Server).Standing != charter.Active {
+			text += "That server is retired, so any server of its firm can start on it.\n"
+		}
 		if r.Frozen != nil {
 			text += fmt.Sprintf("Its copies of shards %s have writes that the successor lacks, and are FROZEN.\n", gateway.ListShards(r.Frozen))
 		}

@@ -24,11 +24,14 @@ type Base struct {
 	IsWhole bool
 }
 
-// Bases returns the charter with the amendments in some manifests, and where each of its shards can begin again.
+// Bases returns the charter with the amendments in some manifests, and where each of its shards can begin again. It gives each described disk its server's name.
 func Bases(c *charter.Charter, manifests []*Manifest) (_ *charter.Charter, bases []Base, err error) {
 	for _, m := range manifests {
 		if c, err = m.amend(c); err != nil {
 			return nil, nil, err
+		}
+		if m.Kept && c.Is(m.Owner, charter.Server) { // a stopped server's disk has only its number
+			m.Server = c.Called(m.Owner)
 		}
 	}
 	checker := charter.NewChecker(c)
@@ -43,7 +46,7 @@ func Bases(c *charter.Charter, manifests []*Manifest) (_ *charter.Charter, bases
 				copies = append(copies, opened)
 			}
 		}
-		bases = append(bases, chooseBase(c, s, copies))
+		bases = append(bases, orBeforeUnservedEra(c, s, copies, chooseBase(c, s, copies)))
 	}
 	return c, bases, nil
 }
@@ -80,9 +83,10 @@ type shardCopy struct {
 	stretches []stretch
 	trails    []*frame.Trail
 
-	served     epoch.Certified
-	servedTail ranking.Tail
-	isStranded bool
+	served                 epoch.Certified
+	servedTail             ranking.Tail
+	isStranded, isUnopened bool
+	rewindsTo              uint64
 	// provenIn are the epochs of the proofs of receipt and beyond. They stand for served, which an older manifest lacks.
 	provenIn []epoch.Epoch
 }
@@ -96,6 +100,7 @@ type stretch struct {
 func (c *shardCopy) open(checker *charter.Checker, s charter.Shard, remains member.Remains) (err error) {
 	ofReceipt, ofBeyond := s, s
 	c.isStranded, c.stretches = remains.Stranded && c.in.Kept, make([]stretch, len(remains.Stretches))
+	c.isUnopened, c.rewindsTo = remains.Unopened && c.in.Kept, remains.RewindsTo
 	for i, encoded := range remains.Stretches {
 		err = cmp.Or(err, decode(encoded, c.stretches[i].read))
 	}
@@ -240,6 +245,9 @@ func chooseBase(union *charter.Charter, s charter.Shard, copies []*shardCopy) (b
 		if from, ok := recordsAt(copies, receipt, receipt.Era, first.Base); ok {
 			base = Base{Rank: ranking.Rank{Era: first.Era, Point: first.Base}, Origin: charter.Origin{Era: first.Era}, From: from}
 		}
+	}
+	if kept, ok := keptBase(union, s, copies, base); ok {
+		return kept
 	}
 	base.IsWhole = hasSurvivor && isLast(union, &newest, copies)
 	base.Origin.IsWhole = base.IsWhole

@@ -34,6 +34,8 @@ func (c Client) Start(txn session.Txn, deadline time.Time, done func(*session.Tx
 		done(nil, err)
 	} else if slices.ContainsFunc(txn.If, func(c session.Compare) bool { return c.Target == session.FieldValue }) {
 		newJudge(c, txn, deadline, done).begin()
+	} else if slices.ContainsFunc(txn.If, func(compare session.Compare) bool { return doubtsVersionsSince(c.Charter(), txn, compare) != 0 }) {
+		c.judgeVersions(txn, deadline, done)
 	} else {
 		c.Transact(txn, deadline, done)
 	}
@@ -196,6 +198,10 @@ func (j *judge) choose(r *session.TxnResult) {
 	read, branch, unchanged := r.Effects, session.Then, make([]session.Compare, 0, len(j.txn.If))
 	for _, compare := range j.txn.If {
 		found := &read[j.indexOf(compare.Key)]
+		if j.mayBeAnotherLife(compare, found) {
+			j.done(nil, j.refuseAnotherLife(compare.Key))
+			return
+		}
 		if !compare.Holds(found) {
 			branch = session.Else
 		}

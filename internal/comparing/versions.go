@@ -17,19 +17,21 @@ func checkVersions(union *charter.Charter, txn session.Txn) error {
 		if c.Target != reference.FieldVersion || c.Number <= 0 {
 			continue
 		}
-		isPinned := slices.ContainsFunc(txn.If, func(other session.Compare) bool {
-			return other.Target == reference.FieldRevision && other.Relation == reference.Equal && bytes.Equal(other.Key, c.Key)
-		})
-		if !isPinned && repeatsVersions(union, union.ShardOf(c.Key)) {
-			return refuseVersion(txn, c.Key)
+		if !isPinned(txn, c.Key, reference.FieldRevision) && repeatsVersions(union, union.ShardOf(c.Key)) {
+			return refuseVersion(txn, fmt.Sprintf("the shard of %q was restored before rules 4, so its versions may repeat: compare its revision", c.Key))
 		}
 	}
 	return nil
 }
 
+func isPinned(txn session.Txn, key []byte, by reference.Field) bool {
+	return slices.ContainsFunc(txn.If, func(c session.Compare) bool {
+		return c.Target == by && c.Relation == reference.Equal && bytes.Equal(c.Key, key)
+	})
+}
+
 // refuseVersion does not say "no effect" of what may be a repeat, since no shard has looked for its memo.
-func refuseVersion(txn session.Txn, key []byte) error {
-	why := fmt.Sprintf("the shard of %q was restored before rules 4, so its versions may repeat: compare its revision", key)
+func refuseVersion(txn session.Txn, why string) error {
 	if txn.IdempotencyKey != "" && (session.Writes(txn.Then) || session.Writes(txn.Else)) {
 		return fmt.Errorf("%w (%s. This copy did nothing, but an earlier one may have applied: read the record first)", session.ErrStaysUnknown, why)
 	}

@@ -15,8 +15,9 @@ import (
 func (m *Member) hasOlderRules() bool { return m.srv.Checker.Charter().Rules() < charter.FourthRules }
 
 // hasOverdueTxn reports whether a transaction could commit later than fills allow for. They would stop at its version, and miss those that are written now.
+// A follower asks too, or it would forward a write that the leader must drop, and then complain.
 func (m *Member) hasOverdueTxn() bool {
-	if m.leader == nil {
+	if !m.isFull() {
 		return false
 	}
 	records, allowed := m.copy.Records(), reference.AssumedLateness(m.srv.Checker.Charter().Limits())

@@ -22,6 +22,8 @@ type Remains struct {
 	// Stretches are the parts of its ledger that have no gap, in order. Each is the point before its first entry, and then a trail:
 	// the last point of it that is known to be final, and the digests of the entries after that.
 	Stretches [][]byte `json:"stretches,omitempty"`
+	// RewindsTo is the lowest index from which it could supply the records and the ledger, or 0.
+	RewindsTo uint64 `json:"rewinds_to,omitempty"`
 	// Trails are those that the server keeps to its last few epochs, if it lacks the records itself. Each is a [frame.Trail].
 	Trails [][]byte `json:"trails,omitempty"`
 }
@@ -34,6 +36,7 @@ type Vouched struct {
 	Served     []byte `json:"served,omitempty"`
 	ServedTail []byte `json:"served_tail,omitempty"`
 	Stranded   bool   `json:"stranded,omitempty"` // it is a member's own disk, and lacks the base of Epoch
+	Unopened   bool   `json:"unopened,omitempty"` // it is a member's own disk, and has vouched for nothing in Epoch
 }
 
 // MaxTrail bounds the digests of a trail. A stored receipt may be a segment of reads behind, and a window follows that.
@@ -55,12 +58,16 @@ func Survey(owners []charter.ID, past Past, s charter.Shard, c *store.Copy, save
 	if w.epoch.Number > 0 {
 		r.Epoch = w.epoch.Append(nil)
 	}
-	if w.isFrozen || c.Diverged() {
+	seatIn := func(e *epoch.Certified) int {
+		return slices.IndexFunc(e.Seats[:], func(p chain.Process) bool { return slices.Contains(owners, p.Server) && past.IsHeirOf(p.Incarnation) })
+	}
+	r.Unopened = seatIn(w.epoch) >= 0 && (w.isFrozen || c.Head().Index <= w.epoch.Base.Index)
+	if r.RewindsTo = rewindsTo(c); w.isFrozen || c.Diverged() {
 		return r, nil
 	}
 	tailOf := func(e *epoch.Certified) (encoded []byte, isHeir bool) {
-		seat := slices.IndexFunc(e.Seats[:], func(p chain.Process) bool { return slices.Contains(owners, p.Server) })
-		if seat < 0 || !past.IsHeirOf(e.Seats[seat].Incarnation) {
+		seat := seatIn(e)
+		if seat < 0 {
 			return nil, false
 		}
 		if t := tail(past, c, e, seat); t != nil {

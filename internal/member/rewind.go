@@ -34,6 +34,16 @@ func (m *Member) rewound() (last store.Final) {
 	return last
 }
 
+// rewindsTo returns the index of the first receipt that could be that one, or 0.
+func rewindsTo(c *store.Copy) uint64 {
+	for f, ok := c.FinalAfter(max(c.Floor().Index, 1) - 1); ok && f.Index <= c.HeldIndex(); f, ok = c.FinalAfter(f.Index) {
+		if c.Nodes(f.Checkpoint) != nil {
+			return f.Index
+		}
+	}
+	return 0
+}
+
 // mayRewindTo reports whether an earlier era's receipt may be all that is left for an empty copy.
 func (f *filler) mayRewindTo(final *epoch.Final) bool {
 	m := f.m

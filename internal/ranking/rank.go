@@ -121,6 +121,18 @@ func restoresSince(c *charter.Charter, s charter.Shard, r Rank, in uint64) (list
 	return list
 }
 
+// LossyRestores returns a shard's recoveries that name a base, the newest first, but for successions that have every write.
+func LossyRestores(c *charter.Charter, s charter.Shard) (list []*charter.Recovery) {
+	for r := c.NewestRecovery(s); r != nil; r = c.At(r.Era - 1).NewestRecovery(s) {
+		then := c.At(r.Era)
+		origin, _ := then.Origin(s)
+		if isWhole := origin.IsWhole && then.Founding().Version() == r.Era; r.Survivor == 0 && !isWhole {
+			list = append(list, r)
+		}
+	}
+	return list
+}
+
 // EpochOf returns the era and number of the epoch with which some bytes begin, or zeros if there are none.
 func EpochOf(encoded []byte) charter.Origin {
 	var e epoch.Epoch

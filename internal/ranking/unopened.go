@@ -34,16 +34,17 @@ func (v *Survey) findOverrun(c *charter.Charter) {
 		if own.Era >= v.Era || own.Point == base {
 			continue
 		}
-		kept := own.Index // by the restores before this one
-		for _, earlier := range restoresSince(c, v.Shard, own, d.Epoch) {
-			if earlier.Era < v.Era {
-				kept = min(kept, earlier.BaseIndex)
-			}
-		}
-		if isOfLaterBranch := d.served != nil && own.Era > baseEra; kept > base.Index || isOfLaterBranch {
+		if isOfLaterBranch := d.served != nil && own.Era > baseEra; GivesUp(c, r, own, d.Epoch) || isOfLaterBranch {
 			v.Disks[i].Base, v.Disks[i].isOverrun = own, true
 		}
 	}
+}
+
+// GivesUp reports whether a restore ends a ledger short of what the earlier ones have left of it. It is given an epoch that had that ledger.
+func GivesUp(c *charter.Charter, r *charter.Recovery, ledger Rank, in uint64) bool {
+	return ledger.Index > r.BaseIndex && !slices.ContainsFunc(restoresSince(c, r.Shard, ledger, in), func(earlier *charter.Recovery) bool {
+		return earlier.Era < r.Era && earlier.BaseIndex <= r.BaseIndex
+	})
 }
 
 // eraOfBase returns the era of the ledger from which the present one has its base, by the highest word of the disks that end there.

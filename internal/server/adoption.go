@@ -28,7 +28,7 @@ func (f Fates) either(a, b member.Fate) []charter.Shard {
 	return slices.Sorted(slices.Values(slices.Concat(f[a], f[b])))
 }
 
-// Adopt moves the disk into a successor union, or within its union to its server's new key.
+// Adopt moves the disk into a successor union, or within its union to its server's new key. A retired server can get none, so its disk passes to any server of its firm.
 //
 // A disk with no incarnations keeps its owner, which may still be draining, since a later key can take it anyway ([rows.checkOwner]).
 //
@@ -45,18 +45,29 @@ func (o *Offline) Adopt(c *charter.Charter) (_ Fates, err error) {
 		return nil, errors.New("this data directory belongs to no server of the charter's union, or of one that it succeeds: check --data and --charter")
 	}
 	var fates Fates
-	switch heir := c.Named(old.Member(o.Server).Name).ID; {
+	named := c.Named(old.Member(o.Server).Name)
+	heir, isRetired := named.ID, named.Standing != charter.Active
+	switch {
 	case old != c:
 		fates, err = o.changeUnion(old, c, isOfRival)
 	case heir != o.Server && len(o.rows.newest) > 0:
-		o.rows.disk.Set(numbered(rowEarlierKey, uint32(o.Server)), []byte{1})
-		o.rows.earlierKeys[o.Server], o.Server = true, heir
-	case c.Predecessor() == nil && !hasEarlierKey(c, heir):
-		err = errors.New("this charter is not that of a successor union, and gives the server no new key: put the succession in force with `ledgerwatch charter found`")
+		o.release()
+		o.Server = heir
+	case c.Predecessor() == nil && !hasEarlierKey(c, heir) && !isRetired:
+		err = errors.New("this charter is not that of a successor union, and gives the server no new key, nor retires it: fetch the newest, or put the succession in force with `ledgerwatch charter found`")
+	}
+	if isRetired && old == c && len(o.rows.newest) > 0 {
+		o.release()
 	}
 	o.Union = c.Union()
 	o.rows.disk.Set([]byte{rowOwner}, ownerRow(o.Union, o.Server))
 	return fates, err
+}
+
+// release notes that the disk's owner has ended, so that another server may take over from it.
+func (o *Offline) release() {
+	o.rows.disk.Set(numbered(rowEarlierKey, uint32(o.Server)), []byte{1})
+	o.rows.earlierKeys[o.Server] = true
 }
 
 func hasEarlierKey(c *charter.Charter, server charter.ID) bool {

@@ -86,19 +86,19 @@ func (r *rows) checkOwner(row []byte, union *charter.Charter, self charter.ID) e
 	switch {
 	case of != nil && of != union:
 		return errors.New("this data directory belongs to a union that this one succeeds: run `ledgerwatch adopt` on it")
-	case of == nil || owner != self && !union.Replaces(self, owner) && (len(r.newest) > 0 || !isRetiredBeside(union, owner, self)):
+	case of != nil && owner == self:
+	case of == nil || !union.Is(owner, charter.Server) || union.Member(owner).Firm != union.Member(self).Firm:
 		return errors.New("this data directory belongs to another server, or to another union: check --data, --key and --charter")
-	case owner != self && len(r.newest) > 0:
+	case !union.Replaces(self, owner) && union.Member(owner).Standing == charter.Active:
+		return fmt.Errorf("this data directory belongs to another server, %s: check --data and --key, or if that one is retired, run `ledgerwatch charter fetch`", union.Called(owner))
+	case !union.Replaces(self, owner) && len(r.newest) > 0 && !r.earlierKeys[owner]:
+		return fmt.Errorf("this data directory belongs to another server, %s, which is retired: if that will never run again, run `ledgerwatch adopt` on it", union.Called(owner))
+	case len(r.newest) > 0 && !r.earlierKeys[owner]:
 		return errors.New("this data directory belongs to another server, which had this name under an earlier key: if that key is lost, run `ledgerwatch adopt` on it, and otherwise use an empty directory")
-	case owner != self:
+	default:
 		r.earlierKeys[owner] = true
 	}
 	return nil
-}
-
-func isRetiredBeside(union *charter.Charter, retired, self charter.ID) bool {
-	m := union.Member(retired)
-	return union.Is(retired, charter.Server) && m.Standing != charter.Active && m.Firm == union.Member(self).Firm
 }
 
 func newRows(d disk.Disk) *rows {

@@ -240,3 +240,20 @@ func TestARepeatThatComparesAVersionIsNotCalledInvalidAfterARestore(t *testing.T
 		}
 	})
 }
+
+// H3473. The client calls a follower, as it does once the leader has not answered.
+func TestWritesThatWaitForALateCommitUnseatNobody(t *testing.T) {
+	playPaymentsFromTheFirstRules(t, func(s *scene) {
+		s.amend(setTerm("rules", "3"), setTerm("history", "90m"))
+		s.holdCommitBack()
+		s.leapTo(3 * time.Hour)
+		before, caller := s.EpochOf(0), referencetest.NewClient(s.Charter(), "c1", 0)
+		for range 5 {
+			s.submit(before.Seats[1].Server, caller.Put(referencetest.Key(twoShards, 0, "cash"), "early"))
+			s.Wait(2 * second)
+		}
+		if s.EpochOf(0).Number != before.Number {
+			s.Error("the refusal has changed the epoch")
+		}
+	})
+}

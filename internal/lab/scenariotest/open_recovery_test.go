@@ -35,7 +35,7 @@ func TestACopyThatHasMissedTwoRecoversCatchesUp(t *testing.T) {
 	})
 }
 
-// The only backup that is left still has the ledger from the restore's base on.
+// The only backup that is left still has the ledger from the restore's base on. No disk shows that the restore took effect.
 func TestASuccessorGoesBackWithinItsBackupsLedger(t *testing.T) {
 	knownbug.Open(t, "L1521", "a write that was given up is back")
 	play(t, sim.Setting{}, func(s *scene) {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
@@ -87,20 +86,6 @@ func TestAReaderThatNeverFinishesHoldsUpNoPayment(t *testing.T) {
 		s.mustCommit(paymentOfOne)
 		if took := s.Wall().Sub(began); took > second/2 {
 			s.Error("the payment waited", took)
-		}
-	})
-}
-
-func TestNoVersionRepeatsOfAKeyThatARestoreHasLostWhole(t *testing.T) {
-	knownbug.Open(t, "W2743", "has come again")
-	play(t, sim.Setting{Rules: charter.FourthRules}, func(s *scene) {
-		var lost uint64
-		s.loseAllSince(func() {
-			s.put(alice, "new", "lost")
-			lost = s.must(alice, get("new")).Version
-		})
-		if s.put(alice, "new", "unseen"); s.must(alice, get("new")).Version == lost {
-			s.Error("a version has come again for another value")
 		}
 	})
 }

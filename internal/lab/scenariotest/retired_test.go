@@ -85,3 +85,35 @@ func TestASuccessorBeginsFromAnEvictedServersBackup(t *testing.T) {
 		s.expect(bob, "k", "old")
 	})
 }
+
+// L3441: the server has died with its key, and is drained, or with seeds 22 and 23 evicted. Only its own disk is left.
+func TestARetiredServersOwnDiskPassesToAnotherOfItsFirm(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.isBeyondPromise = true // the oracle knows of no disk that changes hands
+		s.Kill(a)
+		own := s.Image(a)
+		retirement := []charter.Change{{Kind: charter.DrainServer, Name: union.Called(a)}, evict(a)}[s.seed%4/2]
+		s.amend(chartertest.AddServer("new", union.FirmName(union.Member(a).Firm)), retirement)
+		s.Wait(15 * second)
+		s.wipe(servers[1:]...)
+		s.adopt(s.Charter(), own)
+		s.adopt(s.Charter(), own)
+		s.StartOn(s.Charter().Named("new").ID, own)
+		if err := s.Failure(); err != nil {
+			s.Fatal(err)
+		}
+		s.Wait(10 * second)
+		s.recoverAsAdvised(a)
+		s.expect(bob, "k", "old")
+	}, 22, 23)
+}
+
+// H3471.
+func TestASuccessionNamesTheServerOfADescribedDisk(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		m := s.manifest(s.Image(b))
+		if s.baseFrom(s.Charter(), m); m.Server != union.Called(b) {
+			s.Errorf("it is called %q", m.Server)
+		}
+	})
+}

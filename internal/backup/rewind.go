@@ -1,0 +1,80 @@
+package backup
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/ranking"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// keptBase returns the base of an earlier restore, in place of one that would bring back the writes which that gave up.
+// Some copy must end there, or have a ledger that reaches back to it. The latter freezes when it is adopted, and supplies just what was kept.
+func keptBase(union *charter.Charter, s charter.Shard, copies []*shardCopy, newest Base) (kept Base, ok bool) {
+	r := usedRestore(union, s, copies)
+	if r == nil || r.Era <= newest.Era || r.BaseIndex == 0 || r.BaseIndex >= newest.Index {
+		return kept, false
+	}
+	start := reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}
+	kept = Base{Rank: ranking.Rank{Era: r.Era, Point: start}, Origin: charter.Origin{Era: r.Era, Epoch: r.Epoch + 1}}
+	for _, c := range copies {
+		if c.receipt.Index > start.Index {
+			if kept.From == nil && c.rewindsTo != 0 && c.rewindsTo <= start.Index && c.isOfLedgerBefore(union, r) {
+				kept.From = c.receipt.From
+			}
+		} else if from, ok := recordsAt([]*shardCopy{c}, c.receipt, c.receipt.Era, start); ok && c.passesThrough(start) {
+			kept.From = from
+		}
+	}
+	return kept, kept.From != nil
+}
+
+// usedRestore returns the newest `recover` with a base whose era some copy shows to have begun, or nil.
+// The charter alone does not say: the firms may have signed it in vain, and then the writes beyond its base were never given up.
+func usedRestore(union *charter.Charter, s charter.Shard, copies []*shardCopy) (newest *charter.Recovery) {
+	for _, c := range copies {
+		r := union.Recovery(s, c.epoch.Era)
+		if r != nil && r.Survivor == 0 && (newest == nil || newest.Era < r.Era) && !hasNeverServed(r, copies) {
+			newest = r
+		}
+	}
+	return newest
+}
+
+// hasNeverServed reports whether a member's surviving disk shows that it has not opened a restore's first epoch, and no copy knows of a later one.
+func hasNeverServed(r *charter.Recovery, copies []*shardCopy) bool {
+	first := charter.Origin{Era: r.Era, Epoch: r.Epoch + 1}
+	since := func(c *shardCopy) int { return charter.Origin{Era: c.epoch.Era, Epoch: c.epoch.Number}.Compare(first) }
+	return slices.ContainsFunc(copies, func(c *shardCopy) bool { return c.isUnopened && since(c) == 0 }) &&
+		!slices.ContainsFunc(copies, func(c *shardCopy) bool { return since(c) > 0 || c.served.Era == r.Era })
+}
+
+// orBeforeUnservedEra returns a base, unless that is where such an era began, and some copy has writes which it would have given up.
+func orBeforeUnservedEra(union *charter.Charter, s charter.Shard, copies []*shardCopy, base Base) Base {
+	r := ranking.RestoreBefore(union, s, base.Origin.Era, base.Origin.Epoch)
+	if r == nil || !hasNeverServed(r, copies) {
+		return base
+	}
+	var earlier []*shardCopy
+	for _, c := range copies {
+		if c.epoch.Number == r.Epoch {
+			earlier = append(earlier, c)
+		} else if c.receipt.Era < r.Era { // an older epoch's tail may have been abandoned
+			earlier = append(earlier, &shardCopy{in: c.in, receipt: c.receipt})
+		}
+	}
+	if before := chooseBase(union, s, earlier); ranking.GivesUp(union, r, before.Rank, before.Origin.Epoch) {
+		return before
+	}
+	return base
+}
+
+// isOfLedgerBefore reports whether the copy must be of the ledger from which a restore took its base. A manifest has no hashes that could show it.
+func (c *shardCopy) isOfLedgerBefore(union *charter.Charter, r *charter.Recovery) bool {
+	then, in := union.At(r.Era), c.receipt.Origin.Epoch
+	return ranking.Kept(then, r.Shard, c.receipt.Rank, in) == r.BaseIndex && ranking.Rivals(then, r.Shard, c.receipt.Rank, in) == nil
+}
+
+func (c *shardCopy) passesThrough(p reference.Point) bool {
+	return c.receipt.Point == p || slices.ContainsFunc(c.stretches, func(s stretch) bool { return slices.Contains(s.trail, p) })
+}

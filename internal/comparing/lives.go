@@ -1,0 +1,54 @@
+package comparing
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/ranking"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A key that a restore has lost whole counts from 1 again, and nothing tells it from a new one. So a caller's version may be of the lost life.
+// A judge reads such a key first, and refuses to say that the version is the same if the key was created since.
+
+// doubtsVersionsSince returns the time of the first restore that may have lost a key whose version a comparison could mistake, or 0.
+func doubtsVersionsSince(union *charter.Charter, txn session.Txn, c session.Compare) (since reference.Time) {
+	asksIfSame := c.Target == reference.FieldVersion && (c.Relation == reference.Equal || c.Relation == reference.NotEqual)
+	if !asksIfSame || c.Number <= 0 || uint64(c.Number) >= reference.FirstCountIn(1) {
+		return 0
+	}
+	if isPinned(txn, c.Key, reference.FieldRevision) || isPinned(txn, c.Key, reference.FieldCreated) {
+		return 0
+	}
+	for _, r := range ranking.LossyRestores(union, union.ShardOf(c.Key)) {
+		since = reference.TimeOf(r.Time)
+	}
+	return since
+}
+
+// judgeVersions is for a transaction that needs a judge only for that. A copy from before the restore has gone without one, and its memo says so.
+func (c Client) judgeVersions(txn session.Txn, deadline time.Time, done func(*session.TxnResult, error)) {
+	newJudge(c, txn, deadline, func(r *session.TxnResult, err error) {
+		if errors.Is(err, session.ErrReused) {
+			c.Transact(txn, deadline, done)
+		} else {
+			done(r, err)
+		}
+	}).begin()
+}
+
+func (j *judge) mayBeAnotherLife(c session.Compare, found *session.Effect) bool {
+	since := doubtsVersionsSince(j.Charter(), j.txn, c)
+	return since != 0 && found.Version == uint64(c.Number) && found.Created >= uint64(since)
+}
+
+func (j *judge) refuseAnotherLife(key []byte) error {
+	why := fmt.Sprintf("%q was created after a restore, which may have lost an earlier key of that name with the same version: compare its revision too", key)
+	if j.hasOneMemo { // the read would have met it
+		return fmt.Errorf("%w: %s", session.ErrInvalid, why)
+	}
+	return refuseVersion(j.txn, why)
+}

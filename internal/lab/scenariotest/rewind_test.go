@@ -1,0 +1,92 @@
+package scenariotest
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/backup"
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+)
+
+// succeedWith founds the successor that is proposed for some disks, and adopts them all. It reports whether writes were said to return.
+func (s *scene) succeedWith(left map[charter.ID]*disk.Memory) (warns bool) {
+	s.isBeyondPromise = true // the oracle excuses no loss of a predecessor's entries
+	var manifests []*backup.Manifest
+	for _, id := range slices.Sorted(maps.Keys(left)) {
+		manifests = append(manifests, s.manifest(left[id]))
+	}
+	q := &sequence{scene: s}
+	s.Found(q.propose(s.Charter(), manifests))
+	q.startAdopted(left)
+	return q.wasRevivalNamed
+}
+
+// L1521. The copy has come back too late, and so knows that the restore took effect. With seeds 22 and 23, the backup that it began from is left too.
+func TestASuccessorRevivesNothingOnceADiskShowsTheRestore(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.overwrite("kept", 3)
+		s.Wait(2 * second)
+		left := map[charter.ID]*disk.Memory{}
+		s.loseAllSince(func() {
+			if s.seed%4 >= 2 {
+				left[b] = s.backUp(b)
+			}
+			left[c] = s.backUpAfter(5)
+		})
+		s.StartOn(c, left[c])
+		s.expectFrozen(c)
+		left[c] = s.backUp(c)
+		if s.succeedWith(left) || len(s.must(bob, get("another")).Value) > 0 {
+			s.Fatal("a write that was given up is back")
+		}
+		s.expect(bob, "k", "old")
+		s.Wait(10 * second)
+		s.expectVersions("kept", 3, a, b)
+		s.expectFrozen(c)
+	}, 22, 23)
+}
+
+// L1521: nothing is given up by a restore that the council has not certified, or with seeds 22 and 23, that its members have held back.
+func TestASuccessorKeepsWhatAnUnusedRestoreWouldHaveGivenUp(t *testing.T) {
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		older, newer := s.backUp(b), s.backUpAfter(5)
+		s.wipe(a, b, c)
+		s.StartOn(b, older)
+		changes := s.advice()
+		changes[0].Seats = []string{union.Called(b), union.Called(x), union.Called(y)}
+		if s.seed%4 >= 2 {
+			s.certifyLate(changes, func(ids) { s.StartOn(c, newer) })
+			s.expectEraToAwait(c)
+		} else {
+			s.Kill(y)
+			s.amend(changes...)
+		}
+		s.succeedWith(map[charter.ID]*disk.Memory{b: s.Image(b), c: newer, x: s.Image(x)})
+		s.expect(bob, "another", "given up")
+	}, 22, 23)
+}
+
+// L1521. Two home servers have such copies, so the third can close no epoch until they are discarded.
+func TestASuccessorWithTwoFrozenMembersRevivesNothing(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.overwrite("kept", 3)
+		s.Wait(2 * second)
+		left := map[charter.ID]*disk.Memory{}
+		s.loseAllSince(func() { left[c], left[b] = s.backUpAfter(5), s.backUp(b) })
+		s.StartOn(c, left[c])
+		s.expectFrozen(c)
+		left[c] = s.backUp(c)
+		s.succeedWith(left)
+		if s.Wait(20 * second); len(s.status().Shards[0].Discardable()) != 2 {
+			s.Fatalf("status does not say to discard them: %+v", s.status().Shards[0])
+		}
+		if err := s.discard(b); err != nil || len(s.must(bob, get("another")).Value) > 0 {
+			s.Fatal("a write that was given up is back, or", err)
+		}
+		s.Wait(10 * second)
+		s.expectVersions("kept", 3, a, b)
+	})
+}
