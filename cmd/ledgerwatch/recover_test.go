@@ -80,6 +80,23 @@ func TestAFirmSignsNoRivalSuccessionUnknowingly(t *testing.T) {
 	sh.ok("charter sign rival.json --key f1.key --instead-of %s", first)
 }
 
+// L3444.
+func TestAFirmSignsNoSuccessionThatDropsItsAmendmentUnknowingly(t *testing.T) {
+	sh := newShell(t)
+	c := sh.found()
+	sh.write("amended.json", sh.read("union.json"))
+	sh.ok("charter amend amended.json set-term retention 2h")
+	dropped := decode[readiness](sh, sh.ok("charter sign amended.json --key f1.key --json")).Pending.Hash
+	for i := 1; i <= 4; i++ {
+		sh.ok("charter amend union.json rotate-key k%d %s", i, sh.ok("council init --data new-k%d", i))
+	}
+	d := decode[charter.Draft](sh, string(sh.read("union.json")))
+	d.Pending.Succession = &charter.Succession{Predecessor: c.Union().String(), Time: "2027-01-01T09:00:00Z", Bases: []string{"empty"}}
+	sh.write("union.json", d.Encode())
+	sh.want(exitError, "charter sign union.json --key f1.key", "propose again from a charter that has it")
+	sh.ok("charter sign union.json --key f1.key --instead-of %s", dropped)
+}
+
 // L2254: to open a copy changes its files.
 func TestARefusedDiscardLeavesABackupUsable(t *testing.T) {
 	sh := newShell(t)

@@ -116,9 +116,10 @@ func recordSigning(keyPath string, next *charter.Charter, insteadOf string) erro
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("cannot read the record of what you have signed: %w", err)
 	}
-	union := next.Union().String()
+	union, remedy := next.Union().String(), ""
 	if next.Founding().Version() == next.Version() { // rival successions each have an identity of their own
 		union = "after-" + next.Predecessor().Union().String()
+		remedy = "if that one came into force in the old union, propose again from a charter that has it; "
 	}
 	slot, hash, earlier := fmt.Sprintf("%s %d ", union, next.Version()), next.Hash().String(), ""
 	var kept []byte // in whole lines of UTF-8, however an editor has left the record
@@ -127,14 +128,16 @@ func recordSigning(keyPath string, next *charter.Charter, insteadOf string) erro
 		kept = fmt.Appendln(kept, line)
 		if rest, ok := strings.CutPrefix(line, slot); ok {
 			earlier = rest
+		} else if rest, ok := strings.CutPrefix(line, strings.TrimPrefix(slot, "after-")); ok { // the succession would drop that amendment
+			earlier = rest
 		}
 	}
 	if earlier == hash {
 		return nil
 	}
 	if earlier != "" && earlier != insteadOf {
-		return fmt.Errorf("you have signed another amendment %d, says %s, and that signature cannot be taken back: if all firms agree that it will never be put in force, give --instead-of %s",
-			next.Version(), path, earlier)
+		return fmt.Errorf("you have signed another amendment %d, says %s, and that signature cannot be taken back: %sif all firms agree that it will never be put in force, give --instead-of %s",
+			next.Version(), path, remedy, earlier)
 	}
 	return cli.WriteFile(path, fmt.Appendf(kept, "%s%s\n", slot, hash))
 }

@@ -96,7 +96,8 @@ func (o *Offline) changeUnion(old, successor *charter.Charter, isOfRival bool) (
 	}
 	for _, a := range amendments { // its ledgers name them
 		if same, _ := old.Amend(a); same != old {
-			return nil, errors.New("this disk has an amendment that the successor lacks: keep it, and start the server on an empty directory")
+			return nil, errors.New("this disk has an amendment that the successor lacks, and so may have later writes too: describe it with `ledgerwatch backup --keep-disk` " +
+				"and propose the successor again; only if the successor serves already, keep the disk, and start the server on an empty directory")
 		}
 	}
 	o.rows.disk.DeleteRange([]byte{'A'}, []byte{rowShard})

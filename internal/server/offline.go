@@ -35,6 +35,9 @@ func WithOffline(dir string, do func(*Offline) error) (err error) {
 	if _, err := os.Stat(filepath.Join(dir, store.Format)); err != nil {
 		return fmt.Errorf("%s is not a data directory of this program's servers (%w): check --data", dir, err)
 	}
+	if err := store.ClaimFolder(dir); err != nil {
+		return err
+	}
 	d, err := disk.Open(dir, disk.Options{Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return fmt.Errorf("the server must be stopped for this: %w", err)

@@ -11,13 +11,7 @@ import (
 func TestAFalseAccountOfADiskStallsNoRestore(t *testing.T) {
 	knownbug.Open(t, "L61", "the restore stalls")
 	play(t, sim.Setting{Rogue: y}, func(s *scene) {
-		backup := s.backUp(b)
-		s.Wait(2 * second)
-		s.Kill(a, b)
-		s.Wait(3 * second)
-		seen := s.Node(c).Status().Seats[0]
-		s.wipe(a, b, c)
-		s.StartOn(b, backup)
+		seen := s.loseAllButAnOlderBackup()
 		s.boast(y, func() frame.SeatStatus { return seen })
 		s.amend(s.advice()...)
 		if _, err := s.try(bob, get("k"), 15*second); err != nil {

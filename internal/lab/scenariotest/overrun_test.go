@@ -138,13 +138,7 @@ func TestNoRogueHoldsARestoreUpOnceItIsEvicted(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, sim.Setting{Rogue: y}, func(s *scene) {
-				backup := s.backUp(b)
-				s.Wait(2 * second)
-				s.Kill(a, b)
-				s.Wait(3 * second)
-				seen := s.Node(c).Status().Seats[0]
-				s.wipe(a, b, c)
-				s.StartOn(b, backup)
+				seen := s.loseAllButAnOlderBackup()
 				changes := s.advice()
 				holdUp(s, seen)
 				s.amend(changes...)

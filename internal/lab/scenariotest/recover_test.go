@@ -77,19 +77,25 @@ func TestAFalseAccountOfADiskTakesNoSeatFromASurvivor(t *testing.T) {
 // Nobody survives. The rogue shows a true receipt that is newer than any backup, and has no records.
 func TestAFalseAccountOfADiskCostsARestoreOnlyASecondAmendment(t *testing.T) {
 	play(t, sim.Setting{Rogue: y}, func(s *scene) {
-		backup := s.backUp(b)
-		s.Wait(2 * second)
-		s.Kill(a, b)
-		s.Wait(3 * second)
-		seen := s.Node(c).Status().Seats[0]
-		s.wipe(a, b, c)
-		s.StartOn(b, backup)
+		seen := s.loseAllButAnOlderBackup()
 		s.boast(y, func() frame.SeatStatus { return seen })
 		s.amend(s.advice()...)
 		s.expectNoAnswer(bob, "k")
 		s.recoverAsAdvised(y)
 		s.expect(bob, "k", "old")
 	})
+}
+
+// loseAllButAnOlderBackup leaves only that of b. It returns what c had last shown of its disk.
+func (s *scene) loseAllButAnOlderBackup() frame.SeatStatus {
+	backup := s.backUp(b)
+	s.Wait(2 * second)
+	s.Kill(a, b)
+	s.Wait(3 * second)
+	seen := s.Node(c).Status().Seats[0]
+	s.wipe(a, b, c)
+	s.StartOn(b, backup)
+	return seen
 }
 
 // boast has a rogue tell the clients, and some others, that it has another's disk.

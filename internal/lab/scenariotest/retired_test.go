@@ -2,6 +2,7 @@ package scenariotest
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
@@ -9,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/session"
 )
 
@@ -115,5 +117,42 @@ func TestASuccessionNamesTheServerOfADescribedDisk(t *testing.T) {
 		if s.baseFrom(s.Charter(), m); m.Server != union.Called(b) {
 			s.Errorf("it is called %q", m.Server)
 		}
+	})
+}
+
+// H3472, L3441.
+func TestASiblingSaysWhatItNeedsToStartOnADisk(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		expectRefusal := func(d *disk.Memory, remedy string) {
+			key := chartertest.KeyOf(s.Charter(), s.Charter().Named("new").ID)
+			if _, err := server.NewNode(server.Setup{Checker: charter.NewChecker(s.Charter()), Key: key, Disk: d}); err == nil || !strings.Contains(err.Error(), remedy) {
+				s.Errorf("a start gives %v, and should advise %q", err, remedy)
+			}
+		}
+		s.amend(chartertest.AddServer("new", union.FirmName(union.Member(a).Firm)))
+		expectRefusal(s.backUp(a), "ledgerwatch charter fetch")
+		s.drain(a, b)
+		expectRefusal(s.Image(a), "ledgerwatch adopt")
+		ofAnotherFirm := s.Image(b)
+		s.adopt(s.Charter(), ofAnotherFirm)
+		expectRefusal(ofAnotherFirm, "check --data, --key and --charter")
+	})
+}
+
+// L3444.
+func TestADiskWithALaterAmendmentHasTheSuccessorProposedAgain(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.isBeyondPromise = true // the oracle excuses no loss of a predecessor's entries
+		hasty := s.successorAt(s.Charter(), s.successorsBase(s.backUp(a)))
+		s.amend(setTerm("retention", "2h"))
+		s.put(alice, "k", "new")
+		s.Wait(2 * second)
+		newest := s.Image(b)
+		err := server.WithOfflineDisk(newest.Crash(), func(o *server.Offline) error { _, err := o.Adopt(hasty); return err })
+		if err == nil || !strings.Contains(err.Error(), "propose the successor again") {
+			s.Fatal("adopt gives", err)
+		}
+		s.succeedWith(map[charter.ID]*disk.Memory{b: newest})
+		s.expect(bob, "k", "new")
 	})
 }
