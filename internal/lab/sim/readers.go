@@ -182,10 +182,10 @@ func (w *world) insistOnListing(open []int) {
 func (w *world) overhearClaims(p *process, f *frame.Claims) {
 	for i := range f.Claims {
 		if !p.isRogue() {
-			w.readers.claims = append(w.readers.claims, new(f.Claims[i].Claim.Claim))
-			head := f.Claims[i].Head()
-			head.By = f.Parcel.Authenticator(i)
-			w.accuseClaim(head)
+			claim := f.Claims[i].Claim.Claim
+			claim.By = f.Parcel.Authenticator(i)
+			w.readers.claims = append(w.readers.claims, &claim)
+			w.accuseClaim(claim.Head())
 		}
 	}
 }
