@@ -628,6 +628,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-a3440-two-signings-at-once.md](bug-a3440-two-signings-at-once.md): two runs of `charter sign` at once signed rival amendments.
 - [bug-w3500-a-cause-that-was-not-described.md](bug-w3500-a-cause-that-was-not-described.md): the API's description lacked the cause `frozen`.
 - [bug-a3501-two-colluders-false-listing.md](bug-a3501-two-colluders-false-listing.md): nobody shows the third member a listing that the other two have falsified. Open.
+- [bug-h3442-status-is-silent-about-full-disks.md](bug-h3442-status-is-silent-about-full-disks.md): `status` gave no warning while no server could take a seat.
 
 ## Superseded entries
 

@@ -11,3 +11,6 @@ func Space(dir string) (free, size uint64) {
 	}
 	return usage.AvailBytes, usage.TotalBytes
 }
+
+// EnoughFree returns the bytes that must be free on a file system of some size for a server to take a seat.
+func EnoughFree(size uint64) uint64 { return min(1<<30, size/20) }

@@ -31,3 +31,5 @@ var StatusOf = statusOf
 func (g *Gateway) Methods() []string { return slices.Sorted(maps.Keys(g.etcdServer().Methods)) }
 
 var Causes = causes
+
+var DiskWarnings = diskWarnings

@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/program"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -108,6 +109,7 @@ func (l *lookout) status(ctx context.Context) Status {
 		Servers:  []ServerStatus{}, AuditLag: polled.AuditLag.Seconds(), Sent: Traffic(l.client.Sent()),
 	}
 	status.Warnings = append(status.Council.warnings(), handoverWarnings(c, polled)...)
+	status.Warnings = append(status.Warnings, diskWarnings(polled.Servers)...)
 	status.Warnings = append(status.Warnings, clockWarnings(polled.Servers)...)
 	if ahead := polled.RevisionsAhead.Round(time.Minute); ahead > time.Minute {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("Revisions are %v ahead of the servers' clocks, and cannot go back. Disks keep ledgers and garbage that much longer: see that they have room.", ahead))
@@ -132,6 +134,19 @@ func (l *lookout) status(ctx context.Context) Status {
 		})
 	}
 	return status
+}
+
+func diskWarnings(servers []client.ServerStatus) []string {
+	var full []string
+	for _, s := range servers {
+		if s.Reachable && s.DiskFree < disk.EnoughFree(s.DiskSize) {
+			full = append(full, fmt.Sprintf("%s has %d MiB free", s.Name, s.DiskFree>>20))
+		}
+	}
+	if full == nil {
+		return nil
+	}
+	return []string{"Some disks are nearly full: " + strings.Join(full, ", ") + ". Those servers can replace no member that fails. Free some space."}
 }
 
 // mostSkew is how far apart clocks may be without a warning.

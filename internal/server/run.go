@@ -99,9 +99,8 @@ func (cfg *Config) publishProof(id string, file []byte) {
 	}
 }
 
-// A server takes a seat only while its disk has enoughFree bytes free, or one part in freePart of its size.
-// With under one part in spentPart of that, it follows no shard in which it has no seat.
-const enoughFree, freePart, spentPart = 1 << 30, 20, 4
+// With under one part in spentPart of [disk.EnoughFree], a server follows no shard in which it has no seat.
+const spentPart = 4
 
 // gauges read what the operating system knows of the process and its disk.
 type gauges struct {
@@ -116,7 +115,7 @@ type gauges struct {
 func (g *gauges) checkRoom() bool {
 	if time.Since(g.readAt) >= spaceEvery {
 		free, size := disk.Space(g.dir)
-		enough := min(enoughFree, size/freePart)
+		enough := disk.EnoughFree(size)
 		isFull := free < enough
 		if isFull && !g.isFull {
 			g.logger.Warn("the disk is nearly full, so this server takes no seats: free some space", "data", g.dir, "free-mib", free>>20)
