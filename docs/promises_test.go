@@ -34,6 +34,13 @@ func TestGuideDemandsThatNodesRetriesBeOff(t *testing.T) {
 	}
 }
 
+// H3445. Until the last disk is adopted, the firms may have to propose again.
+func TestGuideStartsASuccessorOnlyOnceAllHaveAdopted(t *testing.T) {
+	if !strings.Contains(read(t, "docs/operate/recovering.md"), "**Only once every firm has adopted,** start") {
+		t.Error("the last step of founding a successor must wait for every firm")
+	}
+}
+
 // A key may have a newer value than the write that its history lacks.
 func TestGuideForbidsReplayingWhatIsMissing(t *testing.T) {
 	guide := read(t, "docs/operate/recovering.md")

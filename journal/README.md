@@ -629,6 +629,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w3500-a-cause-that-was-not-described.md](bug-w3500-a-cause-that-was-not-described.md): the API's description lacked the cause `frozen`.
 - [bug-a3501-two-colluders-false-listing.md](bug-a3501-two-colluders-false-listing.md): nobody shows the third member a listing that the other two have falsified. Open.
 - [bug-h3442-status-is-silent-about-full-disks.md](bug-h3442-status-is-silent-about-full-disks.md): `status` gave no warning while no server could take a seat.
+- [bug-h3445-councillors-that-start-too-soon.md](bug-h3445-councillors-that-start-too-soon.md): the manual let a firm start a successor that might yet be proposed again.
 
 ## Superseded entries
 

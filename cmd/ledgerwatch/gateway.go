@@ -22,7 +22,7 @@ func gatewayCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "gateway --charter FILE --key FILE --data DIR", Short: "Run a firm's gateway, with etcd's KV API and HTTP", Args: cobra.NoArgs,
 		Long: `Run a gateway until interrupted. It signs its callers' writes with one client key,
-takes a result only from all three members, and keeps receipts and evidence.
+takes a result only from all three members and a listing from two, and keeps evidence.
 
 Whoever reaches a gateway acts as that client. So it listens on loopback only,
 unless it is given all three --tls flags, and then callers need a certificate.`,

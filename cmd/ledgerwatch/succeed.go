@@ -92,7 +92,8 @@ func foundCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return save(cmd, args[0], successor.Draft(), fmt.Sprintf("The successor's identity is %s. Stop every process of the old union, and then adopt the disks.\n\n", successor.Union()))
+			return save(cmd, args[0], successor.Draft(), fmt.Sprintf("The successor's identity is %s. Stop every process of the old union, and then adopt the disks.\n"+
+				"Start nothing until every firm has adopted.\n\n", successor.Union()))
 		},
 	})
 }

@@ -70,7 +70,8 @@ func (n *Node) load(key *keys.Private) error {
 	}
 	each(unionRow, func(value []byte) error {
 		if !bytes.Equal(value, union[:]) {
-			return errors.New("the data folder is that of a councillor of another union: check that it and the charter belong together")
+			return errors.New("the data folder is that of a councillor of another union: check that it and the charter belong together; " +
+				"if it has started in a successor that was abandoned, propose again with a key from a new `council init`")
 		}
 		return nil
 	})
