@@ -31,7 +31,7 @@ detention. Each has an entry here, and the holes were in the gaps between them.
 | Byzantine agreement | Not tried. It takes four replicas where the union has three, and gives an auditor no evidence. |
 | **Replay before acting, and two signatures on every result** | Chosen. A lie that nobody has acted on does no harm, so the plea of loss can be allowed without conditions. |
 
-The rules are R13, R14 and R16 to R19 in [architecture.md](../docs/architecture.md#the-rules).
+The rules are R13, R14 and R16 to R19 in [architecture.md](../docs/architecture.md#invariants).
 
 ## Choices made while building it
 
