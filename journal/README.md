@@ -477,8 +477,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2014-locked-put-blocks-shard.md](bug-h2014-locked-put-blocks-shard.md): other writes go on in a further series of numbers.
 - [bug-h2300-doubt-for-ever.md](bug-h2300-doubt-for-ever.md): a shard in doubt never believed one whose `recover` was not used.
 - [bug-k21-a-leap-at-the-peak.md](bug-k21-a-leap-at-the-peak.md): open; at the peak, calls once timed out for seven seconds.
-- [bug-k19-starved-unions-keep-changing.md](bug-k19-starved-unions-keep-changing.md): open; on starved cores, a union of ordinary size keeps changing epochs.
-- [bug-h2110-returning-server-rereads-receipts.md](bug-h2110-returning-server-rereads-receipts.md): open; a restarted server with many seats does not get them back.
+- [bug-k19-starved-unions-keep-changing.md](bug-k19-starved-unions-keep-changing.md): mostly mended; asks for a status piled up at starved servers, and calls waited behind them.
+- [bug-h2110-returning-server-rereads-receipts.md](bug-h2110-returning-server-rereads-receipts.md): partly mended; a restarted server did not get its seats back through long queues.
 - [bug-h1265-late-answers-taken-for-a-queue.md](bug-h1265-late-answers-taken-for-a-queue.md): a route that became slow closed the windows.
 - [bug-h1560-refusals-fill-a-gateway.md](bug-h1560-refusals-fill-a-gateway.md): a gateway on one processor spent it on refusals.
 - [bug-h1561-refusals-after-a-freeze.md](bug-h1561-refusals-after-a-freeze.md): a slow spell on nearly full machines was taken for an overload.

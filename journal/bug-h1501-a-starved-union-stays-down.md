@@ -1,6 +1,6 @@
 # H1501: a starved union stayed down after its cause had gone
 
-> **Current.** Fixed for the shape below. Found by a test of the servers' speed, and measured by an independent, model-run test of overload.
+> **Current.** On a busy host it had [a second cause](bug-k19-starved-unions-keep-changing.md). Found by a test of the servers' speed, and measured by an independent, model-run test of overload.
 
 **How it showed.** Four servers with 1,000 shards and 100 puts a second filled half of one core. Two were frozen for 12 s. No put was answered in the next 100 s.
 

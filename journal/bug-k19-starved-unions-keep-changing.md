@@ -1,28 +1,43 @@
-# K19: on starved cores, a union of ordinary size keeps changing epochs
+# K19: on starved cores, a union stayed down after its fault had gone
 
-> **Current.** Open.
+> **Current.** Its main cause is mended, with what was left of [H1501](bug-h1501-a-starved-union-stays-down.md). Shards still go home slowly on a full core: see [H2110](bug-h2110-returning-server-rereads-receipts.md).
 
 **Found by** [the check from outside](promises-without-a-row.md).
 
-**How it shows.** On two cores, one union was still changing epochs two minutes after its firms had returned. Another did not serve after an overload.
+**How it showed.** On two cores, one union was still changing epochs two minutes after its firms had returned. Later it showed only where idle shards nearly fill the cores.
+Four servers with 1,000 shards and 100 puts a second took 85 to 92% of one core of a busy host. Two were frozen for 12 s. In one run all shards served again after 30 s, yet no put was answered in 45.
 
-**What was tried.** `firms-down` with seed 3 now keeps every promise, also beside a second union on one core. These unions of eight servers had payments and a watch in their load, once each.
-Three firms were frozen for 12 s, one was cut off, all were killed and started, and all were flooded.
+**Cause.** We timed each kind of frame at the servers, and each wait for a place.
 
-| Shards | Cores | Calls a second | The last failure, after each cause had gone |
-|--:|--:|--:|---|
-| 64 | 1 | 300 | Within 15 s |
-| 500 | 2 | 2,000 | Within 11 s; no cut or flood was played |
-| 2,000 | 3 | 500 | Within 8 s |
-| 500 | 2 | 4,000 | 30 s or more. Those cores were full, and some calls failed with no fault |
+- Every gateway asked each server for its status each second, whether or not the last ask had been answered.
+- With two members away it asked for the remains too: the receipts of up to 640 shards. Such a status took a starved server 150 ms, and statuses took half of its time.
+- A firm's clients get an eighth of that time. So each ask cost 1.2 s of the firm's share, and those that had piled up in the freeze hardly drained.
+- Calls wait behind them on the same connection. And a server whose status is late counts as away, so its remains were asked for again.
 
-**It still shows** with 2,000 shards on one core, where 50 calls a second are answered within a second. Of the 1,500 calls from 30 s to a minute after that freeze, 143 to 364 failed in three runs, and a fourth did not end.
-After a restart of all, one union served in 17 s, and another not in 50 s.
+**Fix.** The first row is the mend. The others take away work that grew with the queues.
 
-[H1501](bug-h1501-a-starved-union-stays-down.md)'s case, with 1,000 shards on one core, also shows it on a busy host. From 20 to 35 s after the thaw, 9%, 58% and 63% of the puts were answered at 568a1c48, and 11%, 19% and 35% at 6e9c634d beside it.
+| Change | What it gained |
+|---|---|
+| A server that is late with one status is asked for no other, until its connection ends or 10 s have passed | From 20 to 35 s after the thaw, 98%, 100% and 8% of the puts were answered, against 0%, 0%, 0% and 44% |
+| A client that only watches asks for remains only beside a frozen copy. `Poll`, by which a `recover` is drafted, still does | During the freeze the gateways took 10% of the core, against 26 to 31%, and statuses 5% of a server's time, against 40 to 50% |
+| A follower that pauses counts a complaint only from when its shard serves. Until then the withdrawal may be queued | That ground had moved about 250 shards in the run with 8%. |
+| A member asks for a receipt only once that is a time-out late | A server got about 10 supplies in 5 s, against 400 to 700 |
+| Stalled shards are asked about twice a second, together, and not at each tick | A server got about 70 polls in 5 s, against 240 |
+| The council is polled at most twice in the time that an answer takes | With no fault the councillors took 5% of the core, against 9% |
 
-**Cause.** Idle shards nearly fill that core. Going home takes the rest, and honest members are then called silent or late.
-With only eight shards going home at once while queues are long, and turns that last four time-outs, 28 to 240 failed in four runs. That is within the noise, and was not kept.
-[One false ground](bug-h3241-a-stall-taken-for-an-old-charter.md) is mended.
+With all of them, 99 to 100% of those puts were answered in four runs of four. The earlier build had 7%, 14% and 100%.
 
-**Test.** `TestAStarvedUnionSettlesAfterAPause` is expected to fail. It runs only with `LEDGERWATCH_STARVED=1` on one core, and so not in CI, as the outcome depends on that core's speed.
+**Cost.** If an ask or a status is dropped and the connection lasts, that server seems out of reach for up to 7 s.
+
+**Tried, and taken out.**
+
+- Only eight shards going home at once while queues are long: within the noise, in four runs.
+- A beat every 3 s while queues are long. After a restart 460 of 1,000 shards were home in 46 s, against 378, once each. Too much relies on a beat each second for so little.
+- Bearing that complaint for a time-out. A pause of its own makes a server forget how long its echoes have been owed, so that failed in 13 seeds of 20.
+- Not stopping for a wish that has outlived its fault. A follower sees the complaint with the wish, so by reading that would hardly ever apply.
+
+**Wrong guesses.** That going home and false complaints were the cause. And [that charging frames by wall time shuts nobody out](going-home.md).
+
+**Tests.** `TestAServerThatIsLateWithItsStatusIsAskedForNoOther`, `TestRemainsAreAskedForOnlyByWhoeverNeedsThem`, `TestAComplaintWhoseWithdrawalIsQueuedCostsNoSeat`, `TestNoReceiptIsAskedForThatIsOnlyQueued`,
+`TestStalledShardsAreAskedAboutInFewFrames` and `TestAnswersThatAreAllSlowHaveTheCouncilPolledSeldom`.
+`TestAStarvedUnionSettlesAfterAPause` wants 2,000 shards on one core home within 30 s, and is expected to fail. It runs only with `LEDGERWATCH_STARVED=1`, as the outcome depends on that core's speed.

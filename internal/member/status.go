@@ -69,8 +69,8 @@ func hasRoomForRemains(status *frame.Status) bool {
 func (m *Member) awaitsDiscarding() bool {
 	isStale := m.cannotProve() || m.filler.isUnproven() && !m.filler.wantsRecords() && m.copy.Ran().Index > 0
 	isLastTrace := m.filler.isUnproven() && m.isFormerStandIn() && m.standing.areAllWhole() && !m.wasKept()
-	mayBeLast := m.standing.lacksRecords() && m.fullPeers() == 0
-	return m.copy.Diverged() || isLastTrace || isStale && (m.isSeated() || !mayBeLast)
+	isSpare := isStale && (m.isSeated() || !m.standing.lacksRecords() || m.fullPeers() > 0)
+	return m.copy.Diverged() || isLastTrace || isSpare
 }
 
 // mayYetFreeze reports whether it is still trying to prove its records, beside a full member. A `recover` that seated it might be in vain.

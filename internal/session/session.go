@@ -103,6 +103,7 @@ type peer struct {
 	heardAt        time.Duration
 	charterAskAt   time.Duration // when it may next be asked for amendments that its decisions need
 	greetAt        time.Duration // when it may next be polled only to learn its build
+	statusAskAt    time.Duration // when the last ask for its status has left
 	owesAmendments bool          // its status has named some that the client lacks
 	handedIn       time.Duration // when the pace will have covered the vouches from it that were handed in
 	strays         []stray       // that wait for that, oldest first

@@ -62,6 +62,8 @@ const (
 const (
 	watchEvery = time.Second     // some of the servers are asked
 	statusFor  = 3 * time.Second // an answer counts as fresh
+	// An ask is taken for lost when its connection ends, or after statusLostAfter.
+	statusLostAfter = 10 * time.Second
 	// lagFor is how long a server's word on its lag counts. A client that does not watch may have asked only once, at a bad moment.
 	lagFor = 10 * time.Second
 )

@@ -70,16 +70,22 @@ func (s *Session) watched() []charter.ID {
 	return slices.DeleteFunc(slices.Concat(c.Councillors(), c.Servers()), func(id charter.ID) bool { return c.Member(id).Standing == charter.Evicted })
 }
 
+// inquire asks a member how it is. A server that is late with one status is not asked for another: that would wait behind the first,
+// and all this client's calls behind both. In a union in trouble a status is large, so such a queue might never drain.
 func (s *Session) inquire(id charter.ID, now time.Duration) {
 	p := s.peer(id)
 	if s.charter().Is(id, charter.Councillor) {
 		s.pollCouncillor(p, now)
 		return
 	}
+	isQueued := p.isLate(now, AnswerIn/2) && p.failedAt < p.statusAskAt && now-p.statusAskAt < statusLostAfter
+	if p.asked(now); isQueued {
+		return
+	}
 	if !s.council.isReachable(now) { // a status means little without the epochs that it is about
 		s.askForEpochs(id, s.heldBy(id))
 	}
-	p.asked(now)
+	p.statusAskAt = now
 	s.send(id, &frame.StatusAsk{Remains: p.status == nil || s.watching.fears, Clock: reference.TimeOf(s.host.Wall())})
 }
 
@@ -109,7 +115,7 @@ func (s *Session) watch(now time.Duration) {
 	if !w.on || now < w.dueAt {
 		return
 	}
-	w.dueAt, w.turn, w.fears = now+watchEvery, w.turn+1, s.FearsDisaster()
+	w.dueAt, w.turn, w.fears = now+watchEvery, w.turn+1, s.stillNeedsRemains()
 	members := s.watched()
 	turns := min(maxTurns, (len(members)+watchAtOnce-1)/watchAtOnce)
 	for i, id := range members {
@@ -117,6 +123,16 @@ func (s *Session) watch(now time.Duration) {
 			s.inquire(id, now)
 		}
 	}
+}
+
+// stillNeedsRemains reports whether a client that only watches should ask for them. They are dear to show and to check, and are of use only
+// to whoever has polled in order to draft a `recover`, and for the advice on a frozen copy.
+func (s *Session) stillNeedsRemains() bool {
+	hasFrozenCopy := func(id charter.ID) bool {
+		f := s.peer(id).status
+		return f != nil && slices.ContainsFunc(f.Seats, func(seat frame.SeatStatus) bool { return seat.State == seatFrozen })
+	}
+	return (s.watching.fears || slices.ContainsFunc(s.charter().Servers(), hasFrozenCopy)) && s.FearsDisaster()
 }
 
 // Poll asks every member how it is, and returns the time at which it did.
@@ -140,7 +156,7 @@ func (s *Session) Polled(since time.Duration) bool {
 // Refresh asks every member that was not asked lately.
 func (s *Session) Refresh() {
 	now := s.host.Now()
-	s.watching.fears = s.FearsDisaster()
+	s.watching.fears = s.stillNeedsRemains()
 	for _, id := range s.watched() {
 		if p := s.peer(id); p.phase == unasked || now-p.askedAt > watchEvery+2*TickEvery {
 			s.inquire(id, now)

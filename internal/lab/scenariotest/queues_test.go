@@ -13,8 +13,8 @@ import (
 )
 
 // queueFor lets some time pass, in which whatever some servers send to servers waits in a queue. Pings pass it by.
-// It returns how many entries were sent again.
-func (s *scene) queueFor(lasts, wait time.Duration, isQueued func(from charter.ID) bool) (repeats int) {
+// It returns how many entries were sent again. The observers are shown all servers' frames but pings.
+func (s *scene) queueFor(lasts, wait time.Duration, isQueued func(from charter.ID) bool, observers ...func(from charter.ID, f frame.Frame)) (repeats int) {
 	type queued struct {
 		from, to charter.ID
 		frame    frame.Frame
@@ -24,13 +24,19 @@ func (s *scene) queueFor(lasts, wait time.Duration, isQueued func(from charter.I
 	var isLeaving bool
 	sent := map[[2]uint64]bool{}
 	s.Tamper(func(from, to charter.ID, f frame.Frame) frame.Frame {
-		if isLeaving || frame.Lane(f) == transport.Urgent || !union.Is(from, charter.Server) || !union.Is(to, charter.Server) || !isQueued(from) {
+		if isLeaving || frame.Lane(f) == transport.Urgent || !union.Is(from, charter.Server) || !union.Is(to, charter.Server) {
 			return f
 		}
 		encoded, _ := frame.Encode(f)
 		kept, err := frame.Decode(charter.NewChecker(s.Charter()), from, encoded)
 		if err != nil {
 			s.Fatal(err)
+		}
+		for _, observe := range observers {
+			observe(from, kept)
+		}
+		if !isQueued(from) {
+			return f
 		}
 		if statements, ok := kept.(*frame.Statements); ok {
 			for _, e := range statements.Entries {
@@ -76,6 +82,80 @@ func TestOneMembersLongQueueLengthensNoTimeout(t *testing.T) {
 			s.Fatal("it has kept its seat")
 		}
 		s.put(alice, "k", "new")
+	})
+}
+
+func everyServer(charter.ID) bool { return true }
+
+// H2110 and H1287. After one fetch had failed, it asked for nothing but receipts. And it had never caught up for long enough.
+func TestAServerGetsItsSeatBackThroughLongQueues(t *testing.T) {
+	for name, c := range map[string]struct{ missesFor, wait time.Duration }{
+		"after a miss":     {5 * second, 600 * time.Millisecond},
+		"with no miss":     {0, 1200 * time.Millisecond},
+		"in longer queues": {5 * second, 2 * second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{}, func(s *scene) {
+				s.Kill(a)
+				s.await("it is replaced", 5*second, func() bool { return !s.isSeated(a) })
+				s.put(alice, "k", "new")
+				away := s.Epoch().Number
+				s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
+					if supply, ok := f.(*frame.Supply); ok && to == a && len(supply.Entries) > 0 {
+						return nil
+					}
+					return f
+				})
+				s.Start(a)
+				s.Wait(c.missesFor)
+				s.queueFor(time.Minute, c.wait, everyServer)
+				if e := s.Epoch(); e.Leader() != a || e.Number != away+1 {
+					s.Fatalf("it left in epoch %d, and a minute after its start the epoch is %+v", away, e)
+				}
+				s.expect(bob, "k", "new")
+			})
+		})
+	}
+}
+
+// K19.
+func TestNoReceiptIsAskedForThatIsOnlyQueued(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		wants, measuredAt := 0, s.Wall().Add(5*second)
+		s.queueFor(40*second, second, everyServer, func(_ charter.ID, f frame.Frame) {
+			if _, ok := f.(*frame.Want); ok && s.Wall().After(measuredAt) {
+				wants++
+			}
+		})
+		if wants > 0 {
+			s.Errorf("the members of a shard that serves have sent %d wants", wants)
+		}
+	})
+}
+
+// K19. On a starved machine every server keeps pausing a little. A complaint stands until its withdrawal has passed the queues.
+func TestAComplaintWhoseWithdrawalIsQueuedCostsNoSeat(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(union.Councillors()...)
+		s.Wait(3 * second)
+		s.Pause(b, 1500*time.Millisecond)
+		s.Wait(1500*time.Millisecond - moment)
+		isAccused, pauseAt := false, s.Wall().Add(second)
+		s.queueFor(7*second, 5*second, func(from charter.ID) bool { return from != b }, func(from charter.ID, f frame.Frame) {
+			if s.Wall().After(pauseAt) {
+				pauseAt = s.Wall().Add(second / 2)
+				s.Pause(b, 200*time.Millisecond)
+			}
+			if statements, ok := f.(*frame.Statements); ok && from == b {
+				for _, said := range statements.Said {
+					report, ok := said.(*closing.Report)
+					isAccused = isAccused || ok && slices.Contains(report.Complains, a)
+				}
+			}
+		})
+		if isAccused {
+			s.Error("a follower complains of its honest leader")
+		}
 	})
 }
 
