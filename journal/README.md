@@ -429,7 +429,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2252-an-unused-recover.md](bug-h2252-an-unused-recover.md): a published, unused `recover` stopped a shard whose members were back on their own disks.
 - [bug-h1283-rests-of-late-advice.md](bug-h1283-rests-of-late-advice.md): only sixteen reserves were tried, and former members caught up late (H461).
 - [bug-h1201-an-empty-base-that-never-begins.md](bug-h1201-an-empty-base-that-never-begins.md): the commands took an empty base whose first server held a ledger.
-- [bug-h462-stale-copies-still-freeze.md](bug-h462-stale-copies-still-freeze.md): a merely stale copy freezes if it has missed two recoveries.
+- [bug-h462-stale-copies-still-freeze.md](bug-h462-stale-copies-still-freeze.md): a merely stale copy froze if it had missed two recoveries.
 - [bug-h2247-no-second-recover.md](bug-h2247-no-second-recover.md): if a server that a restore named failed, no second `recover` was advised or taken for an hour.
 - [bug-h2246-adopt-amid-a-rotation.md](bug-h2246-adopt-amid-a-rotation.md): in a succession, `adopt` gave a draining server's disk to its new key.
 - [bug-l2740-a-lone-member-overrun.md](bug-l2740-a-lone-member-overrun.md): a `recover` emptied shards whose surviving member was back.

@@ -11,8 +11,8 @@ Two members stay for each next epoch, so that is handed on. A copy with no later
 
 **Not chosen.** The charter alone, or an index under the state root, would need no words. But both trust the survivor, which could be a rogue that has invented its base.
 
-**What remains.** An operator must still discard a copy that has missed two recovers, since only the second survivor knows what the first kept.
-The same holds if the copy has a newer receipt than the one that the era began from, or if only one honest member knows that. The simulated operator is excused for the first case only.
+**What remains.** A copy that has missed two recovers was [mended later](bug-h462-stale-copies-still-freeze.md).
+An operator must still discard one if it has a newer receipt than the one that the era began from, or if only one honest member knows that. The simulated operator is excused for the first case only.
 Without that excuse 5 of 400 seeds with disasters did not come home, each after two or more recovers.
 
 **Tests.** `TestAStaleCopyFillsAfterARecoverThatLostNothing`, which fails without the fix, `TestARoguesWordHasNoCopyOfALostWriteReplaced` and `TestACopyThatCanNeverFillGivesItsSeatUp`.

@@ -302,6 +302,11 @@ func (f *Fetcher) Vouch(from Source, c *charter.Checker, e *epoch.Epoch, entry r
 	})
 }
 
+// Testimonies fetches the source's. done is to check them.
+func (f *Fetcher) Testimonies(from Source, done func([]byte)) {
+	f.ask(from, frame.Want{Need: frame.NeedTestimonies}, func(s *frame.Supply) { done(s.Bytes) })
+}
+
 // Tail fetches the source's tail of an epoch. done gets one that is checked, or nil.
 func (f *Fetcher) Tail(from Source, c *charter.Checker, e *epoch.Epoch, done func(ranking.Tail)) {
 	f.ask(from, frame.Want{Need: frame.NeedTail}, func(s *frame.Supply) {

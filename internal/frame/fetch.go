@@ -16,15 +16,19 @@ type Need byte
 
 // The needs, each with the fields that it uses.
 const (
-	NeedNewest  Need = iota // the supplier's newest receipt
-	NeedNext                // the first receipt that it keeps above After
-	NeedEntries             // the entries that lead to To, back to just above After
-	NeedRecords             // what the store's want in Bytes asks for
-	NeedExcuse              // its own vouch and its leader's for To
-	NeedVouch               // the leader's vouch for To
-	NeedTail                // its [ranking.Tail] of the epoch of its newest receipt
+	NeedNewest      Need = iota // the supplier's newest receipt
+	NeedNext                    // the first receipt that it keeps above After
+	NeedEntries                 // the entries that lead to To, back to just above After
+	NeedRecords                 // what the store's want in Bytes asks for
+	NeedExcuse                  // its own vouch and its leader's for To
+	NeedVouch                   // the leader's vouch for To
+	NeedTail                    // its [ranking.Tail] of the epoch of its newest receipt
+	NeedTestimonies             // the signed reports that it has on what earlier eras have kept
 	needsEnd
 )
+
+// ProtocolWithTestimonies is the first that has [NeedTestimonies].
+const ProtocolWithTestimonies = 7
 
 // A Want asks a server for a part of its copy of a shard. Only members and home servers are supplied.
 type Want struct {

@@ -1,6 +1,8 @@
 package member
 
 import (
+	"slices"
+
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/ranking"
@@ -101,8 +103,10 @@ func (m *Member) learnKept() {
 }
 
 // wasKept reports whether each receipt that the copy has from before this era is known to have been kept.
-func (m *Member) wasKept() bool {
-	if m.kept.Index < m.copy.Ran().Index {
+func (m *Member) wasKept() bool { return slices.ContainsFunc(m.allKept(), m.isWithin) }
+
+func (m *Member) isWithin(kept closing.Kept) bool {
+	if kept.Index < m.copy.Ran().Index {
 		return false
 	}
 	from := m.copy.Ran().Index
@@ -110,12 +114,12 @@ func (m *Member) wasKept() bool {
 		from = min(from, held)
 	}
 	for f, ok := m.copy.FinalAfter(max(from, 1) - 1); ok && eraOf(f) < m.epoch.Era; f, ok = m.copy.FinalAfter(f.Index) {
-		isOfThatLedger := eraOf(f) == m.kept.Era || eraOf(f) < m.kept.Era && m.provenEra == m.kept.Era
-		if !isOfThatLedger || f.Index > m.kept.Index {
+		isOfThatLedger := eraOf(f) == kept.Era || eraOf(f) < kept.Era && m.provenEra == kept.Era
+		if !isOfThatLedger || f.Index > kept.Index {
 			return false
 		}
 	}
-	return m.provenEra >= m.kept.Era
+	return m.provenEra >= kept.Era
 }
 
 // leadsIntoEra reports whether the copy's own ledger leads from its records to a receipt of this era, and it has no earlier era's beyond that.

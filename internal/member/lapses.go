@@ -14,6 +14,7 @@ import (
 const (
 	noteLeaps  = 'l' // → total landed
 	noteLapsed = 'm' // memo[32] → when it would have ended, by the clock less all its leaps
+	noteKept   = 'k' // → a list of testimonies
 	noteEra    = 'e' // → an era, and the first time that was seen in it
 )
 

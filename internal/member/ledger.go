@@ -118,6 +118,9 @@ func (m *Member) splice(entries []*reference.Entry) {
 // unless this member is full: the shard then needs no old copy, and the other two may only be cut off.
 // A frozen copy may be of a ledger that was given up, and would lead the asker astray. It gives only entries, which are named by their hashes, and what leads to the era's base.
 func (m *Member) MaySupply(asker charter.ID, w *frame.Want) bool {
+	if w.Need == frame.NeedTestimonies { // they hold nothing secret
+		return true
+	}
 	isForRewind := w.Need == frame.NeedNewest || w.Need == frame.NeedRecords
 	if m.state == Frozen && w.Need != frame.NeedEntries && (!isForRewind || m.rewound().Index == 0) {
 		return false
@@ -145,6 +148,8 @@ func (m *Member) Supply(asker charter.ID, w *frame.Want) *frame.Supply {
 		if v := m.vouchOf(0, w.To); v != nil {
 			s.Bytes = v.Append(nil)
 		}
+	case frame.NeedTestimonies:
+		s.Bytes = m.srv.Note(m.shard, []byte{noteKept})
 	case frame.NeedTail:
 		s.Bytes = m.tail().Append(nil)
 	case frame.NeedExcuse:

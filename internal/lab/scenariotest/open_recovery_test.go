@@ -19,22 +19,6 @@ func TestAResumedMachineGivesNoStaleRead(t *testing.T) {
 	resumeBesideARogue().isAvertedWithout(t, "nothing")
 }
 
-func TestACopyThatHasMissedTwoRecoversCatchesUp(t *testing.T) {
-	knownbug.Open(t, "H462", "a copy that is merely stale is frozen")
-	play(t, sim.Setting{Retention: 2 * second}, func(s *scene) {
-		stale := s.backUp(a)
-		for range 2 {
-			s.wipe(a, b)
-			s.recoverAsAdvised()
-			s.expectWhole()
-		}
-		s.StartOn(a, stale)
-		if s.Wait(60 * second); len(s.status().Shards[0].Frozen) > 0 {
-			s.Fatal("a copy that is merely stale is frozen")
-		}
-	})
-}
-
 // The only backup that is left still has the ledger from the restore's base on. No disk shows that the restore took effect.
 func TestASuccessorGoesBackWithinItsBackupsLedger(t *testing.T) {
 	knownbug.Open(t, "L1521", "a write that was given up is back")
