@@ -1,6 +1,6 @@
 # L2004: a restore of one shard made money between two others
 
-> **Current.** Fixed. Under earlier rules a rogue or a server of 13fd760d can still do it.
+> **Current.** Fixed. Under earlier rules a participant's own member can still do it, if it is a rogue or runs 13fd760d.
 
 **Found by** an independent, model-run test of the tools for disasters.
 
@@ -16,9 +16,10 @@ Under earlier rules servers hold the word back (`internal/member/inquest.go`) un
 
 **Cost.** Such a transaction keeps its locks until all its participants answer.
 
-A coordinator that had outlived the recovery could still deliver the lost vote at that moment. So under those rules a leader takes neither that vote nor the word from a client.
+A coordinator that had outlived the recovery could still deliver the lost vote at that moment. So could a server that was paused, and a rogue anywhere could deliver the word early. In the simulator each left a payee with 1 and the payer with 0.
+So under those rules a shard takes that vote, or the word, only from its own members. An inquest starts over if a further `recover` puts its votes in doubt.
 
-**Limits.** Those rules abort on that word, whoever brings it, and some server must. A leader cannot see whether that server has held its inquest, as a vote does not show when it was asked for.
-So a rogue or a server of 13fd760d can deliver the word early. One that was paused through the whole restore can deliver the vote late.
+**Limits.** Those rules abort on that word, whoever brings it, and some member must. A rogue leader can put it in an entry, which is then valid.
+To stop that, followers would have to refuse valid entries until they had held inquests of their own, and those of 13fd760d would not.
 
-**Tests.** `TestARecoveredShardDoesNotAbortWhatAnotherHasCommitted`, `TestAShardInDoubtDoesNotCommitByWhatWasLost`, `TestTwoRecoveriesTearNoPayment`, `TestARecoveryTearsNoPaymentBetweenOtherShards` and `TestALateCoordinatorTearsNoPayment`. `TestARecoveryTearsNoPaymentUnderEarlierRules` is marked.
+**Tests.** `TestALateServerTearsNoPayment`, `TestAHastyServerTearsNoPayment`, `TestARecoveredShardDoesNotAbortWhatAnotherHasCommitted`, `TestAShardInDoubtDoesNotCommitByWhatWasLost`, `TestTwoRecoveriesTearNoPayment`, `TestARecoveryTearsNoPaymentBetweenOtherShards` and `TestALateCoordinatorTearsNoPayment`. `TestARecoveryTearsNoPaymentUnderEarlierRules` is marked.

@@ -1,6 +1,6 @@
 # L61: a rogue that shows a receipt without its records stalls a restore until a second `recover`
 
-> **Current.** Open. We found no fix that loses no write.
+> **Current.** Open. Any fix loses writes.
 
 **Found by** the project's own scenarios and simulator.
 
@@ -16,6 +16,8 @@ Whatever passes over it unasked in the first run gives up writes that a disk hol
 | It proves that it has the records | A rogue that has them can still withhold them |
 | Advise a base only once a second firm has fetched it | The rogue then stalls the advice, and it still takes `--gone`. It would save one round of signatures, at the price of a fill before every advice |
 | A `recover` with a second base, for use after a time-out | The time-out loses writes with nobody deciding |
+
+**The attempt.** The named servers stopped waiting after 12 s. They then overran an honest backup whose supplies did not arrive, so that was undone (`TestNoTimeOutPassesOverADiskThatSuppliesNothing`).
 
 So a person decides, with `--gone`. Until the era begins, `status` names the three servers that it waits for.
 

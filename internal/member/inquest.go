@@ -39,8 +39,9 @@ func (q *inquest) isOpen() bool { return q.isWanted() && q.inquest == q }
 // round brings some shards the same receipts, and goes on once all have answered.
 func (q *inquest) round(shards []charter.Shard, receipts []reference.Receipt, then func()) {
 	q.awaited, q.prepared, q.votes = len(shards), nil, nil
+	isWanted := func() bool { return q.isOpen() && !q.m.concernLostVote(q.txn, receipts) } // a further `recover` may have come
 	for _, shard := range shards {
-		q.m.srv.post(q.m.newErrand(q.txn, shard, receipts, q.isOpen, func(r *reply) {
+		q.m.srv.post(q.m.newErrand(q.txn, shard, receipts, isWanted, func(r *reply) {
 			if q.inquest == q {
 				q.take(shard, r)
 			}

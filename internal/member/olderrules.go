@@ -24,23 +24,27 @@ func (m *Member) hasOverdueTxn() bool {
 	return records != nil && records.HasLocks() && m.shardTime().Sub(records.Settled()) > allowed-reference.MaxLife
 }
 
-// mayTear reports whether a client's step must be left to the servers' inquest: it brings a vote that a restore may have lost, or the word that one is.
-// One shard would commit by the first, and another abort by the second.
+// mayTear reports whether a step must be left to this shard's own members, who hold an inquest first.
 func (m *Member) mayTear(q *reference.Request) bool {
+	return q.Step != nil && q.Step.Txn != nil && !m.epoch.Seats.Has(q.Client) && m.concernLostVote(q.Step.Txn, q.Step.Receipts)
+}
+
+// concernLostVote reports whether some receipts have a vote that a restore may have lost, or the word that one is.
+// One shard would commit by the first, and another abort by the second.
+func (m *Member) concernLostVote(t *reference.Txn, receipts []reference.Receipt) bool {
 	union := m.srv.Checker.Charter()
-	if !m.hasOlderRules() || q.Step == nil || q.Step.Txn == nil || len(q.Step.Receipts) == 0 || union.Is(q.Client, charter.Server) {
+	if !m.hasOlderRules() || len(receipts) == 0 || !slices.ContainsFunc(t.Shards(union), func(s charter.Shard) bool { return union.NewestRecovery(s) != nil }) {
 		return false
 	}
-	if !slices.ContainsFunc(q.Step.Txn.Shards(union), func(s charter.Shard) bool { return union.NewestRecovery(s) != nil }) {
-		return false
-	}
-	return slices.ContainsFunc(q.Step.Receipts, func(r reference.Receipt) bool {
-		from, said, err := r.Open(m.srv.Checker, epoch.Notarize)
+	return slices.ContainsFunc(receipts, func(r reference.Receipt) bool {
+		said, err := reference.ParseResult(r.Result) // a false one would do nothing, so no signature need be checked
 		if err != nil || said.Vote == nil {
 			return false
 		}
-		recovery := union.NewestRecovery(from)
-		isLost := recovery != nil && recovery.Era > said.Era && q.Step.Txn.Deadline <= reference.TimeOf(recovery.Time)
+		var in epoch.Epoch
+		in.Read(wire.NewReader(r.Proof))
+		recovery := union.NewestRecovery(in.Shard)
+		isLost := recovery != nil && recovery.Era > said.Era && recovery.Epoch >= in.Number && t.Deadline <= reference.TimeOf(recovery.Time)
 		return isLost || said.Vote.MayBeLost(said.Era)
 	})
 }

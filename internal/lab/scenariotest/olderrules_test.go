@@ -195,21 +195,46 @@ func TestBlindCreditsStayFarFromOverflowUnderEarlierRules(t *testing.T) {
 }
 
 // L2004. The coordinator outlives a restore, and brings the lost vote to one shard just as the other aborts.
-func TestALateCoordinatorTearsNoPayment(t *testing.T) {
+func TestALateCoordinatorTearsNoPayment(t *testing.T) { bringLostVoteLate(t, false) }
+
+// L2004. So does a server of another shard, which is a rogue or was paused.
+func TestALateServerTearsNoPayment(t *testing.T) { bringLostVoteLate(t, true) }
+
+// L2004. The payee's shard has committed. A rogue of the restored shard brings the payer's its word, with no inquest.
+func TestAHastyServerTearsNoPayment(t *testing.T) {
+	playUnderRules(t, 16, func(s *wideScene) {
+		p, rogue := s.loseAGuard(1), s.Charter().Home(0)[1]
+		s.await("a new era has begun", 10*second, func() bool { return s.Epoch().Era > 0 })
+		s.Wait(2 * second)
+		word := s.carry(0, []*reference.Txn{p.txn}, nil)
+		s.passes = func(from charter.ID, _ *reference.Step) bool { return from == rogue }
+		s.Send(rogue, s.EpochOf(p.spared[0]).Leader(), &frame.Requests{Calls: []frame.Call{{Request: p.txn.Ask(rogue, p.spared[0], word[0], word[0]), Shard: p.spared[0]}}})
+		s.Wait(second)
+		s.expectPaid(p, 1)
+	})
+}
+
+func bringLostVoteLate(t *testing.T, byServer bool) {
 	playUnderRules(t, 16, func(s *wideScene) {
 		p := s.loseAGuard(0)
-		isAborting := false
+		isAborting, carrier := false, alice
+		if byServer {
+			carrier = s.Charter().Home(0)[1]
+		}
 		s.passes = func(from charter.ID, step *reference.Step) bool {
 			isAborting = isAborting || !s.HasLocks(p.spared[0])
 			bringsWord := slices.ContainsFunc(step.Receipts, func(r reference.Receipt) bool {
 				said, _ := reference.ParseResult(r.Result)
 				return said.Vote != nil && said.Vote.IsDecided() && s.Charter().Rules() == thirdRules
 			})
-			return from == alice || step.Shard != p.spared[1] || !isAborting && !bringsWord
+			return from == carrier || step.Shard != p.spared[1] || !isAborting && !bringsWord
 		}
 		s.await("the payer's shard has aborted", 20*second, func() bool { return !s.HasLocks(p.spared[0]) })
 		late, _ := p.txn.Prepare(s.Charter(), p.spared[1], nil, p.guard...)
-		s.Send(alice, s.Charter().Home(p.spared[1])[0], &frame.Requests{Calls: []frame.Call{{Request: late, Shard: p.spared[1]}}})
+		if byServer { // with one receipt it would pass for a reply
+			late = p.txn.Ask(carrier, p.spared[1], p.guard[0], p.guard[0])
+		}
+		s.Send(carrier, s.Charter().Home(p.spared[1])[0], &frame.Requests{Calls: []frame.Call{{Request: late, Shard: p.spared[1]}}})
 		s.Wait(second)
 		s.expectPaid(p, 0)
 	})

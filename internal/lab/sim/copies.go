@@ -68,7 +68,7 @@ func (w *world) auditCopies() (isLast bool) {
 }
 
 // needsOperator reports whether a disk has the receipt of an entry that the ledger no longer has, or one from before the last two recovers.
-// Of those only the second survivor would know that they were kept, and one server's word is not enough.
+// Two members' word that those were kept may have been lost with their disks.
 func (l *ledger) needsOperator(d *disk.Memory) bool {
 	previous := 0
 	for _, e := range l.epochs {
