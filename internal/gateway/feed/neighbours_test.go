@@ -139,16 +139,23 @@ func TestNoWatchOfATagNeedsAnotherShard(t *testing.T) {
 	})
 }
 
+const lockedKey = "{desk}/cash"
+
+// newCrowdedUnionWithALock has so many tags watched that further watchers share their shard's subscription. No feed with lockedKey gets a batch.
+func newCrowdedUnionWithALock(t *testing.T) *union {
+	u := newHinderedUnion(t, stalling(func(f client.Feed) bool { return f.From <= lockedKey && lockedKey < f.To }))
+	for i := range 64 {
+		u.resume(fmt.Sprintf("{%d}", i), 1)
+	}
+	return u
+}
+
 // H2015. A transaction with a stopped shard has locked one key, whose watchers share their shard's subscription with another.
 func TestALockedKeyHoldsUpNoOtherWatchOfItsShard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const locked = "{desk}/cash"
-		u := newHinderedUnion(t, stalling(func(f client.Feed) bool { return f.From <= locked && locked < f.To }))
-		for i := range 64 {
-			u.resume(fmt.Sprintf("{%d}", i), 1)
-		}
+		u := newCrowdedUnionWithALock(t)
 		for range 8 {
-			u.resume(locked, 1)
+			u.resume(lockedKey, 1)
 		}
 		free := u.resume("{desk}/trades/", 1)
 		time.Sleep(time.Second)
@@ -161,16 +168,12 @@ func TestALockedKeyHoldsUpNoOtherWatchOfItsShard(t *testing.T) {
 // H3341. The subscription has passed the revision from which the locked key's watchers resume, and many changes follow.
 func TestLockedWatchersThatAreBehindHoldUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const locked = "{desk}/cash"
-		u := newHinderedUnion(t, stalling(func(f client.Feed) bool { return f.From <= locked && locked < f.To }))
-		for i := range 64 {
-			u.resume(fmt.Sprintf("{%d}", i), 1)
-		}
+		u := newCrowdedUnionWithALock(t)
 		u.write(nil, "{desk}/trades/1")
 		free := u.resume("{desk}/trades/", 1)
 		time.Sleep(time.Second)
 		for range 4 {
-			u.resume(locked, 1)
+			u.resume(lockedKey, 1)
 		}
 		for range 200 {
 			u.write(nil, "{desk}/trades/1")
