@@ -4,11 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
-	"math"
 	"net/http"
-	"slices"
-	"strings"
+	"strconv"
 	"sync"
 
 	"quayside.example/ledgerwatch/client"
@@ -24,13 +21,6 @@ import (
 // and the key that the parameter bookmark names has the value in holds. Every write has a condition that cannot come
 // true again, so a batch is safe to repeat. A later import moves the bookmark first, so a late copy undoes nothing.
 const LoadPath = "/v1/load"
-
-// A series is named by its union and then its prefix. The key of its bookmark is the prefix, BookmarkInfix and the union.
-// In its text, UpTo comes before the revision of the series' newest write in that union.
-const (
-	BookmarkInfix = export.Reserved + "bookmark "
-	UpTo          = " up to revision "
-)
 
 // Bounds on a batch.
 const (
@@ -84,12 +74,14 @@ type loading struct {
 	bookmark   []byte
 	holds      string
 	series     string
+	newest     uint64 // the revision of the file's newest write in its own union, or 0 if that is unknown
 }
 
 func (g *Gateway) serveLoad(w http.ResponseWriter, r *http.Request) *Problem {
-	query, problem := front.Query(r, "replace", "bookmark", "holds=", "series=")
+	query, problem := front.Query(r, "replace", "bookmark", "holds=", "series=", "newest")
+	newest, badNumber := strconv.ParseUint(cmp.Or(query.Get("newest"), "0"), 10, 64)
 	replace, understood := front.Wish(query["replace"])
-	if problem != nil || !understood {
+	if problem != nil || !understood || badNumber != nil {
 		return cmp.Or(problem, errBatch)
 	}
 	body, problem := front.ReadBody(w, r, MaxBatch, errBatch)
@@ -101,7 +93,7 @@ func (g *Gateway) serveLoad(w http.ResponseWriter, r *http.Request) *Problem {
 	if !front.Hold(w, len(items)*callBytes) {
 		return front.ErrCrowded
 	}
-	c := &loading{g.webCall(w, r), replace, []byte(query.Get("bookmark")), query.Get("holds"), query.Get("series")}
+	c := &loading{g.webCall(w, r), replace, []byte(query.Get("bookmark")), query.Get("holds"), query.Get("series"), newest}
 	fates, problem := c.createAll(items)
 	if problem == nil {
 		problem = c.reconcileAll(items, fates)
@@ -170,39 +162,50 @@ func (c *loading) reconcile(t *Item) (Fate, *Problem) {
 		return 0, problem
 	}
 	switch isSame := now.Found != t.Deleted && bytes.Equal(now.Value, t.Value); {
-	case isSame && (!c.mayReplace || export.IsBookkeeping(t.Key, uint32(len(t.Value)))):
+	case isSame && (!c.mayReplace && c.newest == 0 || export.IsBookkeeping(t.Key, uint32(len(t.Value)))):
 		return Same, nil
-	case !c.mayReplace:
+	case !isSame && !c.mayReplace:
 		return Differs, nil
-	default: // another series' key is reported even if it is the same, as that may yet take it back
-		return c.replace(t, isSame)
+	default:
+		return c.goByWriter(t, isSame)
 	}
 }
 
-// replace writes over a key's newest version, if this series made that or may take it over. Access rules cannot keep out the programs that share the importer's client.
-func (c *loading) replace(t *Item, isSame bool) (Fate, *Problem) {
+// goByWriter decides a key's fate by who made its newest version. Access rules cannot keep out the programs that share the importer's client.
+func (c *loading) goByWriter(t *Item, isSame bool) (Fate, *Problem) {
 	ctx, cancel := context.WithDeadline(context.Background(), c.deadline)
 	defer cancel()
 	page, err := c.client.History(ctx, t.Key, client.HistoryOptions{Limit: 1})
 	switch {
 	case err != nil:
 		return 0, explain(client.Get, false, err)
+	case len(page.Versions) == 0 && !c.mayReplace:
+		return Same, nil
 	case len(page.Versions) == 0: // a recovery has undone them
 		return 0, errOvertaken
-	case t.Deleted && page.Versions[0].Write.Op == client.Delete: // another would leave no version, but a memo in the way of the next put
+	}
+	v := page.Versions[0]
+	// A second delete would leave no version, but a memo in the way of the next put.
+	staysAsItIs := !c.mayReplace || t.Deleted && v.Write.Op == client.Delete
+	switch isOwn := c.isOwn(&v.Write); {
+	case isOwn && (isSame || staysAsItIs):
 		return Same, nil
-	case !c.isOwn(&page.Versions[0].Write):
-		if may, problem := c.mayTakeOver(&page.Versions[0].Write); !may {
+	case staysAsItIs:
+		return c.holdBack(c.otherBookmark(&v.Write))
+	case !isOwn:
+		if may, problem := c.mayTakeOver(c.otherBookmark(&v.Write)); !may {
 			return Differs, problem
 		}
-	case isSame:
-		return Same, nil
 	}
+	return c.replace(t, v)
+}
+
+func (c *loading) replace(t *Item, v *reference.Version) (Fate, *Problem) {
 	// A later import moves the bookmark before it writes. So either that shows here, or its write comes after this version.
 	if problem := c.checkBookmark(); problem != nil {
 		return 0, problem
 	}
-	result, problem := c.do(c.writeOver(t, page.Versions[0]))
+	result, problem := c.do(c.writeOver(t, v))
 	if problem == nil && (result.Conflict || result.Repeated) {
 		problem = errOvertaken
 	}
@@ -225,47 +228,4 @@ func (c *loading) writeOver(t *Item, v *reference.Version) client.Op {
 		return c.write(t, reference.StillAbsent+v.Revision)
 	}
 	return c.write(t, v.Revision)
-}
-
-// mark returns the idempotency key of a write that has a condition. No caller of a gateway can give it.
-func mark(series string, expect uint64) string {
-	return fmt.Sprint("import\n", expect, " ", wire.Sum([]byte(series)))
-}
-
-// isOwn knows a write of this series by its key or its mark.
-func (c *loading) isOwn(q *reference.Request) bool {
-	return export.IsBookkeeping(q.Key, q.Size) || hasMark(q, c.series)
-}
-
-func hasMark(q *reference.Request, series string) bool {
-	return q.Idempotency.IsSet() && q.Idempotency == reference.NewIdempotency(mark(series, q.Expect), q.Key)
-}
-
-// mayTakeOver reports whether a write is that of a series of the same union and a longer prefix, whose bookmark is no further on than this one's.
-// The key is then written even if it is the same, so that the other series can never take it back.
-func (c *loading) mayTakeOver(q *reference.Request) (bool, *Problem) {
-	end := bytes.LastIndex(c.bookmark, []byte(BookmarkInfix)) // of this series' prefix
-	if end < 0 || !bytes.HasPrefix(q.Key, c.bookmark[:end]) {
-		return false, nil
-	}
-	for n := end + 1; n <= min(len(q.Key), export.MaxPrefix); n++ {
-		if !hasMark(q, c.series+string(q.Key[end:n])) {
-			continue
-		}
-		other, problem := c.do(client.Op{Kind: client.Get, Key: slices.Concat(q.Key[:n], c.bookmark[end:])})
-		if problem != nil {
-			return false, problem
-		}
-		return NumberIn(string(other.Value), UpTo, math.MaxUint64) <= NumberIn(c.holds, UpTo, 0), nil
-	}
-	return false, nil
-}
-
-// NumberIn returns the number that follows some words in a bookmark's text.
-func NumberIn(text, words string, otherwise uint64) (n uint64) {
-	_, rest, _ := strings.Cut(text, words)
-	if _, err := fmt.Sscan(rest, &n); err != nil {
-		return otherwise
-	}
-	return n
 }

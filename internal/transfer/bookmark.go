@@ -20,7 +20,8 @@ import (
 // A bookmark is a record that names the last export that was imported, of one union and prefix. It keeps a series in order:
 // only a restore lets it go back to an older state of the keys, and every replacement, its own too, depends on its text.
 //
-//	text = ["the unfinished "] ID [" up to revision " the newest write of the series] [" after restore " how many the union had had] " with marks" {" or " ID}
+//	text = ["the unfinished "] ID [" up to revision " the newest write of the series] [" after restore " how many the union had had] " with marks"
+//	       [" and held to revision " the newest write of another series that has found one of its keys the same] {" or " ID}
 //
 // An unfinished one has " from " and the ID that it continues after its own, since files that end at one state may begin at different ones.
 //
@@ -28,11 +29,9 @@ import (
 type bookmark struct{ key, text string }
 
 const (
-	underWay     = "the unfinished "
 	afterRestore = " after restore "
 	orExport     = " or "
 	fromExport   = " from "
-	withMarks    = " with marks"
 
 	// mostIDs bounds those of one bookmark.
 	mostIDs = 8
@@ -50,11 +49,13 @@ func (g *Gateway) bookmarkText(id string, newest uint64) string {
 	if n := restores(g.charter()); n > 0 {
 		id += fmt.Sprint(afterRestore, n)
 	}
-	return id + withMarks
+	return id + gateway.WithMarks
 }
 
 // predatesMarks reports whether the series was begun by a program whose writes cannot be told from anyone else's.
-func (b *bookmark) predatesMarks() bool { return b.text != "" && !strings.Contains(b.text, withMarks) }
+func (b *bookmark) predatesMarks() bool {
+	return b.text != "" && !strings.Contains(b.text, gateway.WithMarks)
+}
 
 // restores counts the recoveries that may have undone writes, in a union and those that it succeeds.
 func restores(c *charter.Charter) (n uint64) {
@@ -75,7 +76,7 @@ func (b *bookmark) predatesARestore(c *charter.Charter) bool {
 	return b.text != "" && b.number(afterRestore, 0) < restores(c)
 }
 
-func (b *bookmark) isFinished() bool { return !strings.HasPrefix(b.text, underWay) }
+func (b *bookmark) isFinished() bool { return !strings.HasPrefix(b.text, gateway.UnderWay) }
 
 // finishedBy returns the text once the changes since an export are in. If other changes were begun, it stays unfinished.
 func (b *bookmark) finishedBy(since string) string {
@@ -83,11 +84,11 @@ func (b *bookmark) finishedBy(since string) string {
 	if strings.Contains(text, fromExport) {
 		return b.text
 	}
-	return strings.TrimPrefix(text, underWay)
+	return strings.TrimPrefix(text, gateway.UnderWay)
 }
 
 func (b *bookmark) id() string {
-	id, _, _ := strings.Cut(strings.TrimPrefix(b.text, underWay), " ")
+	id, _, _ := strings.Cut(strings.TrimPrefix(b.text, gateway.UnderWay), " ")
 	return id
 }
 
@@ -114,9 +115,11 @@ func (b *bookmark) number(words string, otherwise uint64) uint64 {
 	return gateway.NumberIn(b.text, words, otherwise)
 }
 
+func bookmarkKey(o *export.Origin) string { return string(o.Prefix) + gateway.BookmarkInfix + o.Union }
+
 // bookmark returns that of an export's series. Its text is empty if there is none.
 func (g *Gateway) bookmark(ctx context.Context, o *export.Origin) (*bookmark, error) {
-	key := string(o.Prefix) + gateway.BookmarkInfix + o.Union
+	key := bookmarkKey(o)
 	get := fmt.Appendf(nil, `{"then": [{"get_base64": %q}]}`, base64.StdEncoding.EncodeToString([]byte(key))) // nginx takes no zero byte in a path
 	answer, err := g.call(ctx, g.Patience, gateway.TxnPath, get)
 	if err != nil {
@@ -131,6 +134,9 @@ func (g *Gateway) bookmark(ctx context.Context, o *export.Origin) (*bookmark, er
 
 // move gives a bookmark another text, unless it has changed since it was read.
 func (s *spool) move(ctx context.Context, b *bookmark, text string) error {
+	if !b.predatesARestore(s.charter()) { // after which the whole series comes again
+		text = gateway.Held(text, b.number(gateway.HeldTo, 0))
+	}
 	batch := wire.AppendList(nil, []gateway.Item{{Key: []byte(b.key), Value: []byte(text)}}, (*gateway.Item).Append)
 	_, fates, err := s.load(ctx, batch, b)
 	if err != nil {

@@ -53,7 +53,7 @@ func (g *Gateway) Import(ctx context.Context, file io.Reader, trusted *charter.C
 	defer s.close()
 	done := new(Imported)
 	origin, err := s.fill(bufio.NewReaderSize(file, 64<<10), trusted, done)
-	s.series = origin.Union + string(origin.Prefix)
+	s.origin = origin
 	var at *bookmark
 	if err == nil && origin.Since != "" {
 		if at, err = s.bookmark(ctx, &origin); err == nil {
@@ -94,6 +94,7 @@ func (s *spool) fill(in *bufio.Reader, trusted *charter.Charter, done *Imported)
 	if err != nil {
 		return origin, err
 	}
+	s.takenAt = done.Export.Revision
 	return done.Export.Origin, s.endBatch()
 }
 
@@ -131,7 +132,7 @@ func (s *spool) create(ctx context.Context, origin *export.Origin, done *Importe
 func (s *spool) replace(ctx context.Context, origin *export.Origin, at *bookmark, done *Imported) error {
 	if at.id() != origin.ID {
 		// Any change is newer than all that came before.
-		text := underWay + s.bookmarkText(origin.ID+fromExport+origin.Since, cmp.Or(s.newest, at.newest()))
+		text := gateway.UnderWay + s.bookmarkText(origin.ID+fromExport+origin.Since, cmp.Or(s.newest, at.newest()))
 		if changesNothing := len(s.seen) == 0 || s.newest == at.newest() && s.newest != unknownRevision; changesNothing {
 			text += at.besides(origin.ID)
 		}
@@ -168,7 +169,9 @@ func (s *spool) mayReplace(origin *export.Origin, at *bookmark) error {
 		return errors.New("an older program began this series, and this one cannot tell its writes from others': finish it with that program and its gateway, or import into a new union")
 	case at.predatesARestore(c):
 		return errors.New("a shard has been restored since the last import, and may have lost some of it: import the series again, from its full export on")
-	case at.names(origin.ID) && !strings.HasPrefix(at.finishedBy(origin.Since), underWay), at.names(origin.Since) && at.isFinished():
+	case len(s.seen) > 0 && max(s.newest, s.takenAt) < at.number(gateway.HeldTo, 0) && !at.names(origin.ID):
+		return fmt.Errorf("a newer export of another prefix has been imported over some of these keys, and this file could undo that: take a new signed export, since export %.16s", at.id())
+	case at.names(origin.ID) && !strings.HasPrefix(at.finishedBy(origin.Since), gateway.UnderWay), at.names(origin.Since) && at.isFinished():
 		return nil
 	case at.text == "":
 		return fmt.Errorf("it continues export %.16s, which has not been imported here: import the full export first", origin.Since)

@@ -335,6 +335,40 @@ func TestAMoveTakesNothingOverFromAnotherUnion(t *testing.T) {
 	to.has("a/x", "1")
 }
 
+// L3420. A key is put and then goes back to what it was. Between those, the series that owns it takes an export of changes.
+func TestOlderChangesUndoNothingThatAnotherSeriesFoundTheSame(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, 1), start(t, 1, only("c1", ""))
+	for i, c := range []struct {
+		owner, other      string
+		isFull, isDeleted bool
+	}{{"", "a/", false, true}, {"", "a/", true, true}, {"", "a/", true, false}, {"a/", "", false, true}, {"a/", "", true, true}, {"a/", "", true, false}} {
+		root := fmt.Sprint(i, "/")
+		key, ctx := root+"a/hold", labtest.Context(t)
+		release := func() {
+			if from.write(from.c1, records{key: "0"}); c.isDeleted {
+				must(from.c1.Delete(ctx, []byte(key)))
+			}
+		}
+		release()
+		owner, other := from.series(root+c.owner, records{})[0], from.series(root+c.other, records{})[0]
+		from.write(from.c1, records{key: "100"})
+		older, newer := from.export(transfer.ExportOptions{Since: owner}), transfer.ExportOptions{Since: other}
+		if release(); c.isFull {
+			newer = transfer.ExportOptions{Prefix: []byte(root + c.other)}
+		}
+		for _, path := range []string{owner, other, from.export(newer), owner} {
+			if done := must(to.load(path)); done.Kept != 0 {
+				t.Errorf("%+v: there are conflicts: %+v", c, done)
+			}
+		}
+		to.refuses(string(must(os.ReadFile(older))), "could undo")
+		from.write(from.c1, records{key: "7"})
+		must(to.load(from.export(transfer.ExportOptions{Since: owner})))
+		to.has(key, "7")
+	}
+}
+
 // L3366. The bookmark is as 13fd760d writes it.
 func TestASeriesThatAnOlderProgramBeganIsRefused(t *testing.T) {
 	t.Parallel()

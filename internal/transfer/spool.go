@@ -23,7 +23,7 @@ import (
 // checked, what is sent is what was checked, and the input may be a pipe.
 type spool struct {
 	*Gateway
-	series string // names the union and the prefix of an export
+	origin export.Origin
 	file   *os.File
 	ends   []int64 // of the batches in the file, after a first 0
 
@@ -33,6 +33,8 @@ type spool struct {
 	seen            map[[16]byte]struct{} // the beginnings of the keys' hashes
 	lowest, highest string                // of the keys
 	newest          uint64                // the highest revision in their histories
+	takenAt         uint64                // the revision of a signed export
+	hasIndices      bool                  // its revisions are of the second design, and say nothing of order across shards
 }
 
 func (g *Gateway) newSpool() (*spool, error) {
@@ -86,6 +88,7 @@ func (s *spool) takePast(key []byte, p *Past) error {
 	for i := range p.Versions {
 		s.newest = max(s.newest, p.Versions[i].Revision)
 	}
+	s.hasIndices = s.hasIndices || p.Unsalted
 	value, err := json.Marshal(p)
 	if err != nil || len(value) > reference.MaxValue {
 		return errors.Join(err, errors.New("the history does not fit a record: split it over several lines"))
@@ -143,11 +146,13 @@ func (s *spool) load(ctx context.Context, batch []byte, while *bookmark) ([]gate
 	if err != nil {
 		return nil, nil, err
 	}
-	query := url.Values{"replace": {"false"}}
+	query := url.Values{"replace": {fmt.Sprint(while != nil)}, "series": {s.origin.Union + string(s.origin.Prefix)}, "bookmark": {bookmarkKey(&s.origin)}}
 	if while != nil {
-		query = url.Values{"replace": {"true"}, "bookmark": {while.key}, "holds": {while.text}}
+		query.Set("holds", while.text)
 	}
-	query.Set("series", s.series)
+	if !s.hasIndices {
+		query.Set("newest", fmt.Sprint(s.newest))
+	}
 	fates, err := s.call(ctx, s.Patience, gateway.LoadPath+"?"+query.Encode(), batch)
 	if err == nil && len(fates) != len(items) {
 		return nil, nil, errors.New("something other than a gateway has answered")
