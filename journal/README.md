@@ -268,6 +268,13 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h3342-payments-deadlock-with-readers.md](bug-h3342-payments-deadlock-with-readers.md): payments never grew senior, and deadlocked with wide readers.
 - [bug-h3343-freed-keys.md](bug-h3343-freed-keys.md): a payment that waited behind a stalled one stopped its tag.
 - [bug-h3361-a-trial-blocks-a-move.md](bug-h3361-a-trial-blocks-a-move.md): a trial import left a move's keys stale.
+- [bug-l3420-holding-a-series-back.md](bug-l3420-holding-a-series-back.md): older changes undid what an import of another prefix had found the same.
+- [bug-w3421-another-records-memo.md](bug-w3421-another-records-memo.md): a repeat took another record's memo for an old gateway's.
+- [bug-w3422-a-txn-put-a-reserved-key.md](bug-w3422-a-txn-put-a-reserved-key.md): an etcd Txn could put a key that listings hide.
+- [bug-w3425-denied-in-another-form.md](bug-w3425-denied-in-another-form.md): without rights, a repeat in another form or through another client heard "no effect".
+- [bug-h3423-what-chains-refuse.md](bug-h3423-what-chains-refuse.md): open: before rules 4, a chain of memos refuses two kinds of good call.
+- [bug-h3480-locks-that-outlast-a-wait.md](bug-h3480-locks-that-outlast-a-wait.md): open: a rogue's overlapping locks keep payments out if each outlasts an attempt.
+- [bug-h3363-the-bound-on-blind-credits.md](bug-h3363-the-bound-on-blind-credits.md): open: before rules 4, honest credits meet the bound that hides a balance.
 - [deals.md](deals.md): how the simulator and the check from outside judge every kind of transaction.
 - [bug-l3362-an-old-gateways-chain.md](bug-l3362-an-old-gateways-chain.md): an old gateway's Txn with a read at a revision applied twice under rules 4.
 - [bug-w2702-repeats-that-read-the-past.md](bug-w2702-repeats-that-read-the-past.md): repeats of an etcd Txn that reads at a revision were answered wrongly.

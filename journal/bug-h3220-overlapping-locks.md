@@ -1,6 +1,6 @@
 # H3220: overlapping locks kept others out for ever
 
-> **Current.** Fixed under rules 4.
+> **Current.** Fixed under rules 4, but for [H3480](bug-h3480-locks-that-outlast-a-wait.md).
 
 **Found by** a simulated reader that we wrote for [K23](bug-k23-one-firm-slows-others.md).
 

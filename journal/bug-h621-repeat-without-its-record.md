@@ -20,6 +20,7 @@ The tests are `TestALateRepeatLearnsFromHistoriesWhatItFound` and `TestNoRepeatI
 
 **Still open.** A repeat is "unknown" if a value that it got has expired, or if it only got a key whose shard has been restored. Under rules 1 to 3 that goes for a compared value too. `TestALateRepeatGetsItsOutcomeThoughAKeyThatItGotHasChanged` is marked for that.
 No server has such a value. A 200 without the value would not do: programs would take the key for absent.
+It is also "unknown" if its firm has lost the right to read a key that it got. To give the value then would break the access rules, for any client of the firm that knows the call.
 
 **Tried.** A shard held its horizon for 25 hours at any transaction with an idempotency key that had got one of its keys. With `sim --deals --keeping`, four seeds of six then kept versions that had expired, against none without it.
 One such call a day would override the firms' terms for a whole shard, and nginx gives every call a key. To keep single values would need fills and moves to carry them apart from the horizon, which was not built.

@@ -8,7 +8,7 @@
 
 **Cause.** Rights came first, so that a client with none would learn nothing of a memo.
 
-**Fix.** Under rules 4 a memo of the very same call answers any active client of its firm. A call with another body is denied as before.
+**Fix.** Under rules 4 a memo of the very same call answers any active client of its firm. A call with another body was denied as before, until [W3425](bug-w3425-denied-in-another-form.md).
 
 **Cost.** A client with no right learns the outcome of its own firm's call, if it knows that call and its idempotency key.
 

@@ -1430,3 +1430,7 @@ These had a minority write after all servers had restarted, which [cannot be tol
 - `TestAChainsOutcomeIsFoundForADayUnderEarlierRules` let a day pass by a leap, after which the repeat is now refused sooner. Its servers now lose their notes of that leap, and it demands the same.
 
 **W2743, by its author.** The marked test demanded that the number does not repeat, which contradicts `TestANewKeyOnARestoredShardBeginsAtVersionOne`. `TestNoGuardHoldsOnTheVersionOfAKeyThatARestoreHasLostWhole` demands that the guard is refused, and reads the value back.
+
+## Memos before rights
+
+- `TestARepeatGetsItsOutcomeAfterItsRightsAreGone` demanded "denied" for another call under a used idempotency key. Under rules 4 it now demands "reused" ([W3425](bug-w3425-denied-in-another-form.md)), and reads both keys back.

@@ -127,11 +127,13 @@ func TestARepeatGetsItsOutcomeAfterItsRightsAreGone(t *testing.T) {
 
 		b.expect(b.Commit(pay("c1", "once", "one")), b.sinceFourth("aborted repeated", "aborted denied"))
 		b.expect(put("one"), b.sinceFourth("ok", "denied"))
-		b.expect(put("two"), "denied")
-		for _, other := range []*reference.Txn{pay("c1", "once", "two"), pay("c1", "another", "one"), pay("c2", "once", "one")} {
+		b.expect(put("two"), b.sinceFourth(reference.Reused.String(), "denied")) // W3425
+		b.expect(b.Commit(pay("c1", "once", "two")), b.sinceFourth("aborted idempotency key reused", "aborted denied"))
+		for _, other := range []*reference.Txn{pay("c1", "another", "one"), pay("c2", "once", "one")} {
 			b.expect(b.Commit(other), "aborted denied")
 		}
 		b.expectData(payer, "101")
+		b.expectData(elsewhere, "one")
 	})
 }
 

@@ -100,22 +100,19 @@ func (m *Machine) applyIdempotently(w write) decision {
 }
 
 // recallsBeforeRights reports whether a client hears of its firm's earlier outcome though it lacks the rights for the call by now.
-// That tells it nothing of a call that it does not know already, with its idempotency key.
+// If its body differs, it hears only that its firm has used that idempotency key. A gateway needs that, as it has two forms for some calls.
 func (m *Machine) recallsBeforeRights(client charter.ID) bool {
 	return m.terms.Rules() >= charter.FourthRules && m.terms.Member(client).Standing == charter.Active
 }
 
-func (m *Machine) isRepeatDespiteRights(w write) bool {
+func (m *Machine) isRecalledDespiteRights(w write) bool {
 	if !w.Idempotency.IsSet() || !m.recallsBeforeRights(w.Client) {
 		return false
 	}
-	return m.hasMemoOf(kindMemo.mark(m.memoName(w.Client, &w.Idempotency, w.Key)), &w.Idempotency)
+	return m.hasMemo(kindMemo.mark(m.memoName(w.Client, &w.Idempotency, w.Key)))
 }
 
-// hasMemoOf reports whether there is a memo under a key, and it is of a call with the same body.
-func (m *Machine) hasMemoOf(key wire.Hash, i *Idempotency) bool {
-	return bytes.HasPrefix(m.state.get(key), i.Body[:])
-}
+func (m *Machine) hasMemo(key wire.Hash) bool { return len(m.state.get(key)) > 0 }
 
 func (m *Machine) memoName(client charter.ID, i *Idempotency, key []byte) wire.Hash {
 	var buf [trie.MaxValue]byte

@@ -53,7 +53,7 @@ func (m *Machine) prepare(t *turn) Status {
 func (m *Machine) objection(t *turn, isFree bool) Verdict {
 	earlier := m.recallMemo(t)
 	switch memo, keeps := m.memoKey(t); {
-	case keeps && m.recallsBeforeRights(t.Txn.Client) && m.hasMemoOf(memo, &t.Txn.Idempotency):
+	case keeps && m.recallsBeforeRights(t.Txn.Client) && m.hasMemo(memo):
 		return earlier
 	case !t.Txn.IsAllowed(m.terms, t.Txn.Client), m.deniesAlone(t) && (earlier.Cause == CauseNone || m.terms.Rules() < rulesTrueSteps):
 		return Verdict{Cause: CauseDenied}

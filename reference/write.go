@@ -66,7 +66,7 @@ func (m *Machine) decide(w write) decision {
 		least = charter.Create
 	}
 	switch {
-	case !m.terms.May(w.Client, least, w.Key) && !m.isRepeatDespiteRights(w):
+	case !m.terms.May(w.Client, least, w.Key) && !m.isRecalledDespiteRights(w):
 		return decision{status: Denied}
 	case w.Idempotency.IsSet():
 		return m.applyIdempotently(w)

@@ -143,10 +143,11 @@ func (j *judge) joinChain(step session.Txn, otherwise func(error)) {
 }
 
 // beginBesideChains goes on from a look for a chain that has found none of its own. A caller that gives its own body may
-// have given an earlier copy another, as a gateway does for reads at a revision. It must hear of that one's memo.
+// have given an earlier copy another, as a gateway does for reads at a revision. It must hear of that one's memo,
+// unless it has its own, for then the other is a different record's.
 func (j *judge) beginBesideChains(err error) {
 	if errors.Is(err, session.ErrReused) && len(j.txn.IdempotencyBody) > 0 {
-		j.done(nil, err)
+		j.recall(err, []session.Branch{session.Then, session.Else}, func() { j.done(nil, err) })
 	} else {
 		j.beginWithOneMemo()
 	}

@@ -1,14 +1,19 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	etcd "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -99,5 +104,99 @@ func TestAnOldGatewaysTxnThatReadsThePastAppliesOnce(t *testing.T) {
 	again := c.Txn(named(t, "once")).If(etcd.Compare(etcd.Value("day"), "=", "open")).Then(etcd.OpGet("day", etcd.WithRev(at)), etcd.OpPut("booked", "yes"))
 	if uint64(must(again.Commit()).Header.Revision) != first {
 		t.Error("the repeat has applied")
+	}
+}
+
+// W3421. The idempotency key is also used for the compared key, which is another record.
+func TestARepeatThatReadsThePastIgnoresAnotherRecordsMemo(t *testing.T) {
+	t.Parallel()
+	u, _ := serving(t, 4, underThirdRules)
+	d := u.switchRules(t)
+	c := dial(t, d.Gateway, nil)
+	for _, expected := range []string{"open", "closed"} {
+		past := etcd.OpGet("day", etcd.WithRev(int64(d.put("day", "open"))))
+		book := func() *etcd.TxnResponse {
+			txn := c.Txn(named(t, expected)).If(etcd.Compare(etcd.Value("day"), "=", expected))
+			return must(txn.Then(past, etcd.OpPut("booked", "yes")).Else(etcd.OpPut("booked", "no")).Commit())
+		}
+		first := book()
+		must(c.Put(named(t, expected), "day", "over"))
+		if again := book(); again.Header.Revision != first.Header.Revision || again.Succeeded != first.Succeeded {
+			t.Errorf("the first gave %v, and its repeat %v", first, again)
+		}
+	}
+}
+
+// W3425. The gateway has two forms for each of these calls, and the first copy went by the other.
+func TestARepeatInAnotherFormGetsItsOutcomeWithoutRights(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 4)
+	d, c := door{t, g}, dial(t, g, nil)
+	byEtcd := func(key string) uint64 {
+		return uint64(must(c.Txn(named(t, key)).Then(etcd.OpPut(key, "paid")).Commit()).Header.Revision)
+	}
+	asWrite := byEtcd("a")
+	asTxn := must(u.Client("c5").Txn(labtest.Context(t), client.Txn{Then: []client.Action{{Kind: client.Put, Key: []byte("b"), Value: []byte("paid")}}, IdempotencyKey: "b"})).Revision
+	u.Amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Read: []string{charter.Everyone}}}})
+	for _, key := range []string{"a", "b"} {
+		eventually(t, "the right is gone", func() bool {
+			_, err := c.Put(labtest.Context(t), key, "paid")
+			return status.Code(err) == codes.PermissionDenied
+		})
+	}
+	d.repeats(asWrite, `{"then": [{"put": "a", "value": "paid"}]}`, "a")
+	if again := byEtcd("b"); again != asTxn {
+		t.Errorf("the repeat has revision %d, and the first had %d", again, asTxn)
+	}
+}
+
+// W3426. Both c1 and c5 are the first firm's.
+func TestAClientWithoutRightsDeniesNoWriteOfItsFirmUnderEarlierRules(t *testing.T) {
+	t.Parallel()
+	u, _ := serving(t, 4, underThirdRules, func(d *charter.Draft) {
+		d.Access = []charter.Rule{{Prefix: "desk", Read: []string{charter.Everyone}, Write: []string{"c1"}}}
+	})
+	txn := client.Txn{Then: []client.Action{{Kind: client.Put, Key: []byte("desk")}}, IdempotencyKey: "once"}
+	must(u.Client("c1").Txn(labtest.Context(t), txn))
+	for name, want := range map[string]error{"c5": client.ErrUnknown, "c2": client.ErrDenied} {
+		if _, err := u.Client(name).Txn(labtest.Context(t), txn); !errors.Is(err, want) {
+			t.Errorf("%s hears: %v", name, err)
+		}
+	}
+}
+
+// W3422.
+func TestATxnThatReadsThePastPutsNoReservedKey(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 4)
+	key, at := "trade"+gateway.BookmarkInfix+strings.Repeat("0", 64), int64(door{t, g}.put("day", "open"))
+	txn := dial(t, g, nil).Txn(named(t, "once")).If(etcd.Compare(etcd.CreateRevision(key), "=", 0))
+	if _, err := txn.Then(etcd.OpGet("day", etcd.WithRev(at)), etcd.OpPut(key, "hidden")).Commit(); err == nil || !strings.Contains(err.Error(), "reserved") {
+		t.Error("the put of a reserved key gives:", err)
+	}
+}
+
+func TestAKeyThatIsOnlyComparedKeepsNoMemoUnderEarlierRules(t *testing.T) {
+	knownbug.Open(t, "W3424", "another record's write")
+	u, g := serving(t, 4, underThirdRules)
+	door{t, g}.put("day", "open")
+	c := u.Client("c5")
+	for _, key := range []string{"b", "c"} {
+		booking := client.Txn{If: guarded.If, Then: []client.Action{{Kind: client.Put, Key: []byte(key)}}, IdempotencyKey: "once"}
+		if _, err := c.Txn(labtest.Context(t), booking); errors.Is(err, client.ErrReused) {
+			t.Error("another record's write gives:", err)
+		}
+	}
+}
+
+func TestAnIdempotencyKeyTakesNoRoomFromComparesUnderEarlierRules(t *testing.T) {
+	knownbug.Open(t, "H3423", "within the limits")
+	u, _ := serving(t, 4, underThirdRules)
+	txn := client.Txn{Else: []client.Action{{Kind: client.Put, Key: []byte("{a}")}}, IdempotencyKey: "once"}
+	for i := range 100 {
+		txn.If = append(txn.If, client.Compare{Key: fmt.Appendf(nil, "{a}%400d", i), Target: client.Value})
+	}
+	if _, err := u.Client("c5").Txn(labtest.Context(t), txn); errors.Is(err, client.ErrInvalid) {
+		t.Error("a transaction within the limits gives:", err)
 	}
 }

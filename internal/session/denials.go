@@ -64,7 +64,10 @@ func (s *Session) denial(t *reference.Txn, recallsBeforeCreating bool) error {
 	}
 	for version := range c.Version() + 1 {
 		terms := c.At(version)
-		if then := terms.Named(c.Member(self).Name); then != nil && t.IsAllowed(terms, then.ID) {
+		mayHaveSent := func(id charter.ID) bool {
+			return terms.Member(id).Firm == c.Member(self).Firm && t.IsAllowed(terms, id)
+		}
+		if slices.ContainsFunc(terms.Clients(), mayHaveSent) {
 			return errDeniedUnseen
 		}
 	}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -65,7 +66,7 @@ var (
 
 // mayBeAnImport reports whether a write has the condition or the mark of one. A gateway's callers can give that condition too, so it checks their keys itself.
 func (op *Op) mayBeAnImport() bool {
-	return op.If && (reference.IsStillAbsent(op.Expect) || len(op.IdempotencyBody) > 0)
+	return op.If && (reference.IsStillAbsent(op.Expect) || bytes.Equal(op.IdempotencyBody, op.Key))
 }
 
 // Check returns why no server would take the operation, or nil.

@@ -1,6 +1,7 @@
 package scenariotest
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"quayside.example/ledgerwatch/charter"
@@ -32,7 +33,7 @@ func (s *wideScene) openAccounts(amount string, keys ...string) {
 func (s *wideScene) signed(t reference.Txn) *reference.Txn {
 	s.left++
 	binary.BigEndian.PutUint64(t.Nonce[:], uint64(s.left))
-	t.Client, t.Deadline = alice, reference.TimeOf(s.Wall().Add(second))
+	t.Client, t.Deadline = alice, cmp.Or(t.Deadline, reference.TimeOf(s.Wall().Add(second)))
 	if err := t.Close(); err != nil {
 		s.Fatal(err)
 	}

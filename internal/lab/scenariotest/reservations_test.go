@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -123,20 +124,34 @@ func TestOverlappingLocksKeepNobodyOut(t *testing.T) {
 			c.StartTxn(paymentOfOne, 4*second, func(_ *session.TxnResult, err error) { done(err) })
 		}
 		reads := []reference.Action{get(debtor), get(creditor)}
-		s.expectToPass(reference.Txn{Actions: reads}, 0, pay)
-		s.expectToPass(reference.Txn{Actions: reads, AtOnce: true}, 1, pay)
-		s.expectToPass(reference.Txn{Actions: []reference.Action{credit(debtor, 1), credit(creditor, 1)}}, 0, func(c *session.Session, done func(error)) {
+		s.expectToPass(reference.Txn{Actions: reads}, 0, second, pay)
+		s.expectToPass(reference.Txn{Actions: reads, AtOnce: true}, 1, second, pay)
+		s.expectToPass(reference.Txn{Actions: []reference.Action{credit(debtor, 1), credit(creditor, 1)}}, 0, second, func(c *session.Session, done func(error)) {
 			c.Start(session.Op{Kind: reference.Delete, Key: []byte(debtor), If: true, Expect: 1}, 4*second, func(_ *session.Result, err error) { done(err) })
 		})
 	})
 }
 
+// H3480. Each of Alice's locks outlasts an attempt of Bob's.
+func TestLongOverlappingLocksKeepNoPaymentOut(t *testing.T) {
+	knownbug.Open(t, "H3480", "other transactions held its keys")
+	play(t, sim.Setting{Shards: 2, Rules: charter.FourthRules}, func(plain *scene) {
+		s := &wideScene{scene: plain}
+		s.openAccounts("10", debtor, creditor)
+		read := reference.Txn{Actions: []reference.Action{{Op: reference.Get, Key: []byte(debtor)}, {Op: reference.Get, Key: []byte(creditor)}}}
+		s.expectToPass(read, 0, reference.MaxLife, func(c *session.Session, done func(error)) {
+			c.StartTxn(paymentOfOne, 10*second, func(_ *session.TxnResult, err error) { done(err) })
+		})
+	})
+}
+
 // expectToPass has Bob make a call, while Alice keeps preparing copies of a patient transaction on one shard, and finishes none.
-func (s *wideScene) expectToPass(t reference.Txn, shard charter.Shard, call func(*session.Session, func(error))) {
+func (s *wideScene) expectToPass(t reference.Txn, shard charter.Shard, life time.Duration, call func(*session.Session, func(error))) {
 	s.Helper()
 	hasEnded := false
 	t.Patient = true
 	for round := 0; !hasEnded; round++ {
+		t.Deadline = reference.TimeOf(s.Wall().Add(life))
 		q, _ := s.signed(t).Prepare(s.Charter(), shard, nil)
 		for range 2 {
 			s.Send(alice, s.Charter().Home(shard)[0], &frame.Requests{Calls: []frame.Call{{Request: q, Shard: shard}}})
