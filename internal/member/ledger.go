@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/policy"
 	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
@@ -46,7 +47,7 @@ func (m *Member) mayTake(e *reference.Entry) bool {
 	if e.Time == 0 {
 		return e.Before() != m.epoch.Base
 	}
-	return e.Era == m.epoch.Era && e.Time <= m.srv.Time().Announced+reference.Time(clockLead) && e.KnownTo(m.srv.Checker.Charter())
+	return e.Era == m.epoch.Era && e.Time <= m.srv.Time().Announced+reference.Time(policy.ClockLead) && e.KnownTo(m.srv.Checker.Charter())
 }
 
 // runNext runs the next entry, if the records have reached it and the batch has room.

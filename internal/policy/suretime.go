@@ -35,30 +35,54 @@ func (u *UnionClock) Use(t reference.Time, now time.Duration) {
 type attendance struct {
 	lacksMany  bool // more than the rogues' weight is not heard
 	mayBeSplit bool
-	hearsOlder bool // a build that keeps no time
-	latestSure offset
-	// These count an older build as sure.
-	manyAreSure bool // more than the rogues' weight
-	isWitnessed bool // three firms' timekeepers are sure, and so would tell of this time after an outage
+	lackedAt   time.Duration // when the unheard were last enough to serve
+	// The first server that is upgraded has nothing but clocks to go by, like the older builds around it.
+	isFirstUpgraded bool
+	mostKeepTime    bool // so older builds need bear out nothing
+	latestSure      offset
+	manyAreSure     bool // more than the rogues' weight
+	isWitnessed     bool // three firms' timekeepers are sure, and so would tell of this time after an outage, or are older
 }
 
 func (u *UnionClock) attend(now time.Duration) {
 	u.rankUsed(now)
-	u.lacksMany = 2*u.half-u.heard() > u.rogues
-	u.mayBeSplit = u.lacksMany || u.areFirms(charter.Seats, func(k timekeeper) bool { return k.shows == unheard })
+	var lacksSome bool
+	if u.lacksMany, lacksSome = u.lacksSince(0); lacksSome {
+		u.lackedAt = now
+	}
+	// One that was cut off a moment ago still seems to be heard. So it takes a further ping of each to end a split.
+	_, u.mayBeSplit = u.lacksSince(u.lackedAt)
 
 	isOlder := func(k timekeeper) bool { return k.shows != unheard && k.peer != nil && !k.peer.keepsTime }
 	isSure := func(k timekeeper) bool {
-		return k.peer == nil && u.isSure || k.peer != nil && k.shows != unheard && k.peer.isSure || isOlder(k)
+		return k.peer == nil && u.isSure || k.peer != nil && k.shows != unheard && k.peer.isSure
 	}
-	weight := 0
 	u.latestSure = unheard
 	for _, k := range u.keepers {
 		if isSure(k) {
-			weight, u.latestSure = weight+k.weight, max(u.latestSure, k.shows)
+			u.latestSure = max(u.latestSure, k.shows)
 		}
 	}
-	u.hearsOlder, u.manyAreSure, u.isWitnessed = u.areFirms(1, isOlder), weight > u.rogues, u.areFirms(charter.Seats, isSure)
+	u.isFirstUpgraded = u.isNew && !u.wasSure && u.latestSure == unheard && u.areFirms(charter.Seats, isOlder)
+	u.mostKeepTime = u.heard()-u.weightOf(isOlder) > u.half
+	u.manyAreSure = u.weightOf(isSure) > u.rogues
+	u.isWitnessed = u.areFirms(charter.Seats, func(k timekeeper) bool { return isSure(k) || isOlder(k) })
+}
+
+// lacksSince judges the ranked timekeepers that have not been heard since some time.
+func (u *UnionClock) lacksSince(since time.Duration) (overRogues, enoughToServe bool) {
+	isLacking := func(k timekeeper) bool { return k.shows == unheard || k.peer != nil && k.peer.heard < since }
+	overRogues = u.weightOf(isLacking) > u.rogues
+	return overRogues, overRogues || u.areFirms(charter.Seats, isLacking)
+}
+
+func (u *UnionClock) weightOf(is func(timekeeper) bool) (weight int) {
+	for _, k := range u.keepers {
+		if is(k) {
+			weight += k.weight
+		}
+	}
+	return weight
 }
 
 func (u *UnionClock) rankUsed(now time.Duration) {
@@ -92,11 +116,13 @@ func (u *UnionClock) canBeSure(byClocks offset, now time.Duration) bool {
 	u.rankUsed(now)
 	mayBeLater := func(k timekeeper) bool { return k.shows == unheard || k.shows > limit }
 	assures := func(k timekeeper) bool {
-		return k.peer != nil && !mayBeLater(k) && (k.peer.isSure || !k.peer.keepsTime && u.isConfirmed)
+		return k.peer != nil && !mayBeLater(k) && (k.peer.isSure || !k.peer.keepsTime && u.isConfirmed && u.isFirstUpgraded)
 	}
 	isAboutToLeap := byClocks > u.agreed+offset(usualSkew)
+	// One that is sure of a later time may not yet have noticed who is gone. A rogue could claim that for ever.
+	mayStillServe := now-u.lackedAt < outlivedBy && u.latestSure > u.agreed+offset(reckonEvery)
 	isAssured := u.areFirms(2, assures) || u.areFirms(1, assures) && u.doubt <= ConfirmedWithin // a rogue's word is not enough against the clocks
-	return isAssured || !u.mayBeSplit && !isAboutToLeap && !u.areFirms(charter.Seats, mayBeLater)
+	return isAssured || !u.mayBeSplit && !isAboutToLeap && !mayStillServe && !u.areFirms(charter.Seats, mayBeLater)
 }
 
 // areFirms reports whether so many firms each have a timekeeper of some kind.
@@ -123,8 +149,8 @@ func (u *UnionClock) IsSureBeside(p *Peer, isDraining bool, now time.Duration) b
 		return true
 	}
 	hasUsedLater := u.lacksMany && p.used > u.agreed+offset(reckonEvery)
-	mayReturnBehind := !u.isBorneOut && p.IsSilent(now) // entries that wait for it would leave the shard ahead
-	return !hasUsedLater && !mayReturnBehind && !u.IsLackedBy(p, now)
+	isUnknown := (!u.isBorneOut || u.lacksMany) && p.IsSilent(now) // it may return with any time
+	return !hasUsedLater && !isUnknown && !u.IsLackedBy(p, now)
 }
 
 // IsLackedBy reports whether a peer is too far behind the agreed time to take entries with it, and may hear too few firms to catch up.

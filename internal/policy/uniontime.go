@@ -36,8 +36,9 @@ type UnionClock struct {
 	listensUntil      time.Duration
 
 	attendance
+	wasSure    bool // at any time since it started
 	isSure     bool
-	used       reference.Time
+	kept, used reference.Time
 	waitsUntil time.Duration // after a pause or a small fall
 
 	// What only this server announces is given up at each review, for the highest offset that was borne out since the one before.
@@ -66,11 +67,13 @@ type timekeeper struct {
 // Resume begins with the time that the server had when it last synced, or 0.
 func (u *UnionClock) Resume(kept reference.Time, now time.Duration) {
 	o := offsetOf(kept, now)
-	u.announced, u.agreed, u.used = o, o, kept
+	u.announced, u.agreed, u.kept, u.used = o, o, kept, kept
 	u.takeAsSpread()
 	u.highest, u.reviewedAt, u.isNew, u.listensUntil = o, now, kept == 0, now+SpreadsWithin
 	if u.isNew {
 		u.listensUntil = now + firstTimeWithin
+	} else {
+		u.used += reference.Time(ClockLead)
 	}
 }
 
@@ -82,6 +85,8 @@ func (u *UnionClock) Follow(c *charter.Charter, self charter.ID, peers *Peers, n
 		if m := c.Member(id); m.Standing == charter.Active && counts[m.Firm] < keepersEach {
 			counts[m.Firm]++
 			chosen = append(chosen, id)
+		} else if m.Standing == charter.Active && !u.wasSure && !u.isNew {
+			u.used = max(u.used, u.kept+reference.Time(outlivedBy))
 		}
 	}
 	firms := max(len(counts), charter.Seats+1)
@@ -133,7 +138,7 @@ func (u *UnionClock) reckon(wall offset, now time.Duration) {
 
 	u.rank(wall, now, func(p *Peer) offset { return offsetOf(p.Clock(now), now) })
 	byClocks, byTwoFirms, mostAreAt := u.reachedBy(u.half), u.reachedBy(firmWeight), u.reachedBy(u.heard()-u.half-1)
-	if u.mayBeSplit && !u.hearsOlder { // such a build goes by its clock in any case
+	if u.mayBeSplit && !u.isFirstUpgraded {
 		byClocks = min(byClocks, u.latestSure)
 	}
 	// A server that restarts among few others takes the time from one that is sure, as far as three firms' clocks make that likely.
@@ -159,6 +164,7 @@ func (u *UnionClock) reckon(wall offset, now time.Duration) {
 		u.listensUntil = 0
 	}
 	u.isSure = u.isSure || u.canBeSure(byClocks, now)
+	u.wasSure = u.wasSure || u.isSure
 
 	if now/PingEvery != u.at/PingEvery {
 		copy(u.recent[1:], u.recent[:])
@@ -181,8 +187,10 @@ func (u *UnionClock) confirm(isConfirmed bool, byTwoFirms offset) {
 		u.doubt = time.Duration(max(byTwoFirms, u.agreed) - u.agreed)
 	default:
 		u.isConfirmed, u.doubt = true, 0
-		if u.isNew { // its first time is no leap
+		if u.isNew && (u.latestSure == unheard || u.agreed <= u.latestSure+offset(usualSkew)) { // its first time is no leap
 			u.takeAsSpread()
+		}
+		if u.isNew {
 			u.listensUntil -= firstTimeWithin - SpreadsWithin
 		}
 	}
@@ -192,6 +200,8 @@ func (u *UnionClock) confirm(isConfirmed bool, byTwoFirms offset) {
 func (u *UnionClock) announcedBy(p *Peer, announced offset, now time.Duration) offset {
 	if p.keepsTime {
 		return announced
+	} else if u.mostKeepTime {
+		return unheard + 1
 	}
 	return min(u.announced, offsetOf(p.Clock(now), now))
 }
@@ -235,11 +245,6 @@ func (u *UnionClock) reachedIn(count int) offset {
 	return unheard
 }
 
-func (u *UnionClock) heard() (weight int) {
-	for _, k := range u.keepers {
-		if k.shows != unheard {
-			weight += k.weight
-		}
-	}
-	return weight
+func (u *UnionClock) heard() int {
+	return u.weightOf(func(k timekeeper) bool { return k.shows != unheard })
 }
