@@ -37,11 +37,10 @@ type attendance struct {
 	mayBeSplit bool
 	lackedAt   time.Duration // when the unheard were last enough to serve
 	// The first server that is upgraded has nothing but clocks to go by, like the older builds around it.
-	isFirstUpgraded bool
-	mostKeepTime    bool // so older builds need bear out nothing
-	latestSure      offset
-	manyAreSure     bool // more than the rogues' weight
-	isWitnessed     bool // three firms' timekeepers are sure, and so would tell of this time after an outage, or are older
+	isFirstUpgraded             bool
+	latestSure, latestAnnounced offset
+	manyAreSure                 bool // more than the rogues' weight
+	isWitnessed                 bool // three firms' timekeepers are sure, and so would tell of this time after an outage, or are older
 }
 
 func (u *UnionClock) attend(now time.Duration) {
@@ -57,14 +56,16 @@ func (u *UnionClock) attend(now time.Duration) {
 	isSure := func(k timekeeper) bool {
 		return k.peer == nil && u.isSure || k.peer != nil && k.shows != unheard && k.peer.isSure
 	}
-	u.latestSure = unheard
+	u.latestSure, u.latestAnnounced = unheard, unheard
 	for _, k := range u.keepers {
+		if k.shows != unheard && k.peer != nil && k.peer.keepsTime {
+			u.latestAnnounced = max(u.latestAnnounced, k.peer.announced)
+		}
 		if isSure(k) {
 			u.latestSure = max(u.latestSure, k.shows)
 		}
 	}
 	u.isFirstUpgraded = u.isNew && !u.wasSure && u.latestSure == unheard && u.areFirms(charter.Seats, isOlder)
-	u.mostKeepTime = u.heard()-u.weightOf(isOlder) > u.half
 	u.manyAreSure = u.weightOf(isSure) > u.rogues
 	u.isWitnessed = u.areFirms(charter.Seats, func(k timekeeper) bool { return isSure(k) || isOlder(k) })
 }

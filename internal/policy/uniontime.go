@@ -196,14 +196,12 @@ func (u *UnionClock) confirm(isConfirmed bool, byTwoFirms offset) {
 	}
 }
 
-// announcedBy returns an offset that a peer has announced. An older build has only its clock, which bears out this server's time but cannot raise it.
+// announcedBy returns an offset that a peer has announced. An older build has only its clock, which bears out a time that is announced, but no later one.
 func (u *UnionClock) announcedBy(p *Peer, announced offset, now time.Duration) offset {
 	if p.keepsTime {
 		return announced
-	} else if u.mostKeepTime {
-		return unheard + 1
 	}
-	return min(u.announced, offsetOf(p.Clock(now), now))
+	return min(max(u.announced, u.latestAnnounced), offsetOf(p.Clock(now), now))
 }
 
 // rank sorts the timekeepers by what they show, the latest first.
