@@ -255,6 +255,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h3180-a-first-transaction-is-late.md](bug-h3180-a-first-transaction-is-late.md): a new union served before it knew the time.
 - [bug-w3181-a-restore-while-revisions-are-ahead.md](bug-w3181-a-restore-while-revisions-are-ahead.md): a `recover` lapses by clocks, and not by revisions.
 - [bug-w3300-first-back-after-an-outage.md](bug-w3300-first-back-after-an-outage.md): a server orders writes only while it is sure of the time (and H3301)
+- [bug-w3400-a-leader-holds-its-clock-back.md](bug-w3400-a-leader-holds-its-clock-back.md): open: a rogue leader puts a payment before an earlier add
 - [bug-w3380-a-leader-that-stayed-up.md](bug-w3380-a-leader-that-stayed-up.md): a leader fell back to the time of its followers' crash
 - [bug-w2621-two-fast-clocks.md](bug-w2621-two-fast-clocks.md): two fast clocks put a shard's writes after later ones.
 - [bug-h2800-forwarded-call-forgotten.md](bug-h2800-forwarded-call-forgotten.md): a follower forgot the call that its leader ignored.

@@ -1,6 +1,6 @@
 # W2940, H2941, W2942, L2943: a few clocks made the union's time
 
-> **Current.** Fixed, but for about a millisecond of W2940. None was released.
+> **Current.** Fixed, but for late pings and a leap as a cut begins (W2940). None was released.
 
 **Found by** an independent, model-run test of [the union's time](the-unions-time.md).
 
@@ -20,5 +20,9 @@ That version has [since been replaced](the-unions-time.md).
 We believe that the cause is the varying delay of the middle clock's pings, which on one machine can exceed a write's. `TestRevisionsKeepTheirOrderThoughALeaderHearsAllClocksLate` is marked, and shows that late pings can do it.
 Such a leader sees just what it would if its own clock were fast. Others could wait for it, but a rogue would feign that lag, and so delay every write.
 It could add a round trip to its entries' times, but a direct read would then show a revision before that time had come. Neither was built.
+
+**A leap as a cut begins.** The time [does not leap while three firms are unheard](bug-w3300-first-back-after-an-outage.md). But a cut takes a time-out to notice, and three members that it parts from a leap go on behind until it heals.
+They see just what they would if all others had died, in which case promise 102 has them serve. The others could first have each timekeeper agree to stop until it hears the outcome. Then a cut at that moment would stop the three instead. That was not built.
+`TestALeapAsACutBeginsReordersNoWrite` is marked.
 
 **Tests.** `TestAFewSlowServersMoveNoShardsTime`, `TestARestartedServerHasTheSameTimeAsTheOthers`, `TestWritesGoOnBesideASlowClockAndADeadFirm`.

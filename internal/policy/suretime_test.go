@@ -80,8 +80,8 @@ type ticker struct {
 	incarnation chain.Incarnation
 	kept        reference.Time
 	began, skew time.Duration
-	drift       time.Duration // in millionths
-	side        int           // of a cut
+	drift       float64 // in millionths
+	side        int     // of a cut
 	isOlder     bool
 }
 
@@ -92,7 +92,7 @@ func newClockwork(t *testing.T, seed uint64) *clockwork {
 	w := &clockwork{T: t, rand: rand.New(rand.NewPCG(seed, 3380)), held: map[time.Duration]reference.Time{}}
 	w.union, _ = chartertest.New(shape[0], shape[1], 1, 1)
 	for _, id := range w.union.Servers() {
-		s := &ticker{id: id, drift: time.Duration(w.rand.IntN(100) - 50), isOlder: seed%2 == 1 && w.rand.IntN(3) == 0}
+		s := &ticker{id: id, drift: float64(w.rand.IntN(100) - 50), isOlder: seed%2 == 1 && w.rand.IntN(3) == 0}
 		w.servers = append(w.servers, s)
 		w.start(s)
 	}
@@ -105,7 +105,7 @@ func newClockwork(t *testing.T, seed uint64) *clockwork {
 func (w *clockwork) firmOf(s *ticker) charter.Firm { return w.union.Member(s.id).Firm }
 
 func (w *clockwork) timer(s *ticker) time.Duration {
-	return w.now - s.began + (w.now-s.began)*s.drift/1e6
+	return w.now - s.began + time.Duration(float64(w.now-s.began)*s.drift/1e6)
 }
 
 func (w *clockwork) wall(s *ticker) reference.Time {

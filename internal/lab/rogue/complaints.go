@@ -72,7 +72,7 @@ func (r *Rogue) rewritePings(change func(peer charter.ID, p *frame.Ping)) func(t
 func freezeClock(r *Rogue) conduct {
 	frozen := reference.TimeOf(r.setup.Wall())
 	return conduct{
-		hear: r.rewritePings(func(_ charter.ID, p *frame.Ping) { p.Clock = frozen }),
+		hear: r.rewritePings(func(_ charter.ID, p *frame.Ping) { p.Clock, p.Used = frozen, 0 }),
 		say:  rewrite(func(report *closing.Report) { report.Complains, report.Marks = nil, nil }),
 	}
 }
