@@ -456,6 +456,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l3140-a-predecessors-backups-left-out.md](bug-l3140-a-predecessors-backups-left-out.md): a second succession refused the backups from before the first.
 - [bug-l3143-versions-below-a-hole.md](bug-l3143-versions-below-a-hole.md): after a restore, refills dropped the histories that an older backup had brought.
 - [bug-l3144-a-retired-servers-backup.md](bug-l3144-a-retired-servers-backup.md): a retired server's backup was useless without its key.
+- [bug-h3446-no-consent-for-a-seat-that-is-held.md](bug-h3446-no-consent-for-a-seat-that-is-held.md): beside a member that was low on disk, one crash stopped its shards.
 - [bug-l3444-a-disk-with-a-later-amendment.md](bug-l3444-a-disk-with-a-later-amendment.md): `adopt` said to leave out the newest disk, if it knew one more amendment.
 - [bug-h3471-small-leads-of-restores.md](bug-h3471-small-leads-of-restores.md): small leads of restores and earlier rules.
 - [bug-w3470-a-shortfall-by-a-cut-history.md](bug-w3470-a-shortfall-by-a-cut-history.md): a false "short" could be confirmed by a history that a restore had cut.

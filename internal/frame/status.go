@@ -53,6 +53,8 @@ type Status struct {
 	Only []charter.Shard `json:",omitempty"`
 	// Councillors are those that it hears, and that say that they can decide. Silent are the servers that it pings and does not hear.
 	Councillors, Silent []charter.ID
+	// LacksRoom says that its disk is too full for a new seat.
+	LacksRoom bool `json:",omitempty"`
 	// LeaseLeft is set once too few councillors have renewed its lease for a while. It is 0 if that has run out.
 	LeaseLeft *time.Duration `json:",omitempty"`
 

@@ -110,5 +110,8 @@ func (m *Member) HoldsUpLeaving() bool {
 	})
 }
 
+// hasRoomToSit reports whether the server may consent to a seat in the next epoch. One that it has already takes no more room.
+func (m *Member) hasRoomToSit() bool { return m.isSeated() || m.srv.HasRoom(m.shard) }
+
 // ClaimsSeat reports whether the server has a seat in this epoch, or has consented to one in the next.
 func (m *Member) ClaimsSeat() bool { return m.seat() >= 0 || m.standing.consents }

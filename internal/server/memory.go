@@ -69,7 +69,7 @@ func (h host) IsOverfull() bool {
 		}
 	}
 	most := h.n.setup.MostSeats
-	return most > 0 && seats > most || h.n.setup.HasRoom != nil && !h.n.setup.HasRoom()
+	return most > 0 && seats > most || h.n.lacksRoom()
 }
 
 // SeatsNeeded counts the seats that a server has once all are at home, and half as many again for absent servers.

@@ -140,6 +140,16 @@ func (s *Status) answers(id charter.ID) bool {
 	return slices.ContainsFunc(s.Servers, func(server ServerStatus) bool { return server.ID == id && server.Reachable })
 }
 
+// lackingRoom returns the servers that would give no consent to a seat.
+func (s *Status) lackingRoom() (ids []charter.ID) {
+	for _, server := range s.Servers {
+		if server.lacksRoom {
+			ids = append(ids, server.ID)
+		}
+	}
+	return ids
+}
+
 func (p *rescue) best() Disk { return p.left().Best() }
 
 // GoesFurther reports whether one of the disks says that its ledger goes on beyond the best base, or is final beyond that one's receipt.
@@ -162,7 +172,8 @@ func firstOf(objections []ranking.Objection) error {
 // reseat returns servers of three firms that answer, of which the first has the best disk, and that disk's base.
 func (p *rescue) reseat() (seats []string, base ranking.Rank) {
 	best := p.best()
-	order := slices.Concat([]charter.ID{best.Server}, p.charter.Candidates(p.Shard), p.charter.Active())
+	others := slices.Concat(p.charter.Candidates(p.Shard), p.charter.Active())
+	order := slices.Concat([]charter.ID{best.Server}, without(others, p.status.lackingRoom()), others)
 	if best.Base.Index == 0 { // a copy with a ledger never begins an empty era, so those come last
 		order = append(p.withoutDisks(order, func(d Disk) bool { return d.HasEntries }), order...)
 	}

@@ -56,7 +56,8 @@ type ServerStatus struct {
 	PeakMemory         uint64        // the most bytes that it has had resident; zero if unknown
 	Age                time.Duration // of these figures
 
-	clock time.Time // as it answered
+	clock     time.Time // as it answered
+	lacksRoom bool
 }
 
 // CouncillorStatus describes one councillor.
@@ -159,7 +160,7 @@ func describeServer(c *charter.Charter, p *peer, now time.Duration) ServerStatus
 	v := ServerStatus{ID: p.id, Skew: p.skew, Name: m.Name, Firm: c.FirmName(m.Firm)}
 	if f := p.status; f != nil {
 		v.Starting, v.Charter, v.AuditLag, v.CPU, v.Sent, v.LogBytes = f.Starting, f.Charter, f.AuditLag, f.CPU, f.Sent, f.LogBytes
-		v.clock, v.LeaseLeft = f.Clock.Wall(), f.LeaseLeft
+		v.clock, v.LeaseLeft, v.lacksRoom = f.Clock.Wall(), f.LeaseLeft, f.LacksRoom
 		v.Served, v.DiskFree, v.DiskSize, v.PeakMemory, v.Age = f.Served, f.DiskFree, f.DiskSize, f.PeakMemory, now-p.answeredAt
 	}
 	return v

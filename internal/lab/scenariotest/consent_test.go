@@ -46,3 +46,27 @@ func TestASeatThatWasSignedBeforeARestartTakesNoRoom(t *testing.T) {
 		}
 	})
 }
+
+// H3446: b has no room for new seats, and is asked for its own while the council is away.
+func TestAMemberWithNoRoomStillClosesAnEpoch(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.FillDisk(b, 600*second)
+		s.Kill(union.Councillors()...)
+		s.Wait(4 * second)
+		s.Kill(c)
+		s.Wait(5 * second)
+		s.Start(union.Councillors()...)
+		if _, err := s.try(alice, put("k", "new"), 20*second); err != nil {
+			s.Error(err)
+		}
+	})
+}
+
+// H3446.
+func TestARestoreIsAdvisedToServersThatHaveRoom(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.FillDisk(a, 600*second)
+		s.loseAllSince(func() {})
+		s.expect(bob, "k", "old")
+	})
+}
