@@ -14,8 +14,13 @@ A first version did not ask for steadiness. At the peak most windows hold few ca
 
 **The limit.** A client cannot tell a slow way from other clients' queues. So the target stops at three times the usual one, and slower answers still count as an overload.
 
+With answers of a second, one shard still serves a client 250 writes a second, and refuses some of 1,000.
+
+**Tried for that.** A target of up to twelve times the usual one still refused some of 500 a second. It also failed `TestSlowAnswersToFewCallsDoNotLengthenTheTarget` and `TestTheExcessOfASlowShardIsRefused`.
+The second demands refusals from a shard whose answers all take 1.5 s, so no rule can pass it and serve every slow way.
+
 **A wrong guess.** Sixteen servers on two cores refuse some of 12,000 calls a second because they are full, at about 180 µs a call. They served 10,189 before, 11,059 with [the new backlog](overload-is-demand.md), and 9,879 with a fixed target of 750 ms too, once each.
 
 **Cost.** A process can leave four sessions on a shard, and not one.
 
-**Test.** `TestLateAnswersAloneAreNoOverload`.
+**Tests.** `TestLateAnswersAloneAreNoOverload`. `TestAnswersThatTakeASecondAreNoOverload` is expected to fail.

@@ -120,6 +120,23 @@ func TestALastingLossOfCapacityShortensTheQueuesToo(t *testing.T) {
 	m.expectAllServed()
 }
 
+// H3242 and H3369. A flood lets in far more than can be served, before it is found.
+func TestRefusalsArePromptAsAFloodBegins(t *testing.T) {
+	const capacity = 20
+	m := newSharedMachine(t)
+	m.offer(2*time.Second, capacity/2, capacity)
+	m.offer(5*time.Second, 8*capacity, capacity)
+	refused := slices.DeleteFunc(m.started, func(o *outcome) bool { return o.err == nil })
+	if len(refused) == 0 {
+		t.Fatal("none was refused")
+	}
+	for _, o := range refused {
+		if o.took > 2*time.Second {
+			t.Fatalf("a refusal took %v: %v", o.took, o.err)
+		}
+	}
+}
+
 func TestRefusalsArePromptAsAnOverloadBegins(t *testing.T) {
 	knownbug.Open(t, "H3242", "a refusal took")
 	const load = 60

@@ -8,20 +8,28 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 )
 
-func TestABusyShardIsNotRefusedBecauseAllAnswersAreLate(t *testing.T) { offerToLateUnion(t, 2, 18) }
+func TestABusyShardIsNotRefusedBecauseAllAnswersAreLate(t *testing.T) {
+	offerToLateUnion(t, 400*time.Millisecond, 2, 18)
+}
 
 // H1265.
 func TestLateAnswersAloneAreNoOverload(t *testing.T) {
-	offerToLateUnion(t, 20, 0)
+	offerToLateUnion(t, 400*time.Millisecond, 20, 0)
 }
 
-// offerToLateUnion starts so many writes at each tick, on one shard and on the others. Every answer takes 400 ms, however many there are.
-func offerToLateUnion(t *testing.T, onOne, onOthers int) {
+// H1265.
+func TestAnswersThatTakeASecondAreNoOverload(t *testing.T) {
+	knownbug.Open(t, "H1265", "overloaded")
+	offerToLateUnion(t, time.Second, 20, 0)
+}
+
+// offerToLateUnion starts so many writes at each tick, on one shard and on the others. Every answer takes as long, however many there are.
+func offerToLateUnion(t *testing.T, delay time.Duration, onOne, onOthers int) {
 	t.Helper()
-	const delay = 400 * time.Millisecond
 	w := newWorld(t, 200)
 	keys := w.keysOnOneLineup()
 	var lineups [][3]charter.ID
@@ -54,9 +62,12 @@ func offerToLateUnion(t *testing.T, onOne, onOthers int) {
 			answer()
 		}
 	}
+	if i := slices.IndexFunc(started, func(o *outcome) bool { return o.err != nil }); i >= 0 {
+		t.Fatalf("call %d has failed: %v", i, started[i].err)
+	}
 	for i, o := range started {
-		if o.err != nil || o.took > 2*delay {
-			t.Fatalf("call %d has waited %v: %v", i, o.took, o.err)
+		if o.took > 2*delay {
+			t.Fatalf("call %d has waited %v", i, o.took)
 		}
 	}
 }

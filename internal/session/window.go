@@ -116,7 +116,7 @@ func (f *flow) hasOutlasted(startedAt, deadline time.Duration) bool {
 
 // hasKeptTooLong is the quicker to say so in an overload, which lets in calls that there is no room for until it is found, and in its stalls.
 func (h *shard) hasKeptTooLong(c *call) bool {
-	if h.backlog.IsOverloaded() && h.flow.last-c.startedAt >= (c.deadline-c.startedAt)/4 {
+	if h.backlog.IsOverloaded() && h.flow.last-c.startedAt >= window.MayWaitInOverload(c.deadline-c.startedAt) {
 		return true
 	}
 	return h.flow.hasOutlasted(c.startedAt, c.deadline)
