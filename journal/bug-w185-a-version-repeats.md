@@ -14,6 +14,6 @@
 
 **Earlier rules** fix the count, and a client cannot tell from which history a caller has its number. So it refuses, as invalid, every comparison with a version above 0 on a shard that a `recover` with a base has named, unless the key's revision is compared too. A write with an idempotency key hears "unknown" instead ([W3367](bug-w3367-a-repeat-called-invalid.md)).
 
-At first the switch to rules 4 ended that refusal, and an independent, model-run review showed the guard holding again. So it lasts until a restore under rules 4, which may be for good.
+At first the switch to rules 4 ended that refusal, and an independent, model-run review showed the guard holding again. So it lasts for good, [but for versions that have leapt](bug-l3427-a-guard-from-before-the-restore.md).
 
 **Tests.** `TestNoVersionRepeatsAfterARestore`, `TestNoVersionIsComparedAfterARestoreUnderEarlierRules`.

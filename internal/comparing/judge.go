@@ -30,6 +30,16 @@ type Client struct {
 
 // Start carries out any transaction that has passed its Check.
 func (c Client) Start(txn session.Txn, deadline time.Time, done func(*session.TxnResult, error)) {
+	c.start(session.CheckedBy(c.Charter(), txn), deadline, func(r *session.TxnResult, err error) {
+		if errors.Is(err, session.ErrCheckAgain) {
+			c.Start(txn, deadline, done)
+		} else {
+			done(r, err)
+		}
+	})
+}
+
+func (c Client) start(txn session.Txn, deadline time.Time, done func(*session.TxnResult, error)) {
 	if err := checkVersions(c.Charter(), txn); err != nil {
 		done(nil, err)
 	} else if slices.ContainsFunc(txn.If, func(c session.Compare) bool { return c.Target == session.FieldValue }) {
@@ -195,6 +205,10 @@ func (j *judge) restate(r *session.TxnResult, branch session.Branch) {
 
 // choose goes on from a try that has read the keys.
 func (j *judge) choose(r *session.TxnResult) {
+	if err := checkVersions(j.Charter(), j.txn); err != nil { // the read may have brought news of a restore
+		j.done(nil, err)
+		return
+	}
 	read, branch, unchanged := r.Effects, session.Then, make([]session.Compare, 0, len(j.txn.If))
 	for _, compare := range j.txn.If {
 		found := &read[j.indexOf(compare.Key)]

@@ -12,9 +12,10 @@ import (
 
 // checkVersions refuses a comparison that could hold for another value than its caller has read.
 // A key's versions come again after a restore under rules before 4. It is safe to ask whether the key exists, or to compare its revision too.
+// So is a version that has leapt at a later restore. That restore makes no other safe, as a key keeps its version until its next put.
 func checkVersions(union *charter.Charter, txn session.Txn) error {
 	for _, c := range txn.If {
-		if c.Target != reference.FieldVersion || c.Number <= 0 {
+		if !c.CountsVersions() || uint64(c.Number) >= reference.FirstCountIn(1) {
 			continue
 		}
 		if !isPinned(txn, c.Key, reference.FieldRevision) && repeatsVersions(union, union.ShardOf(c.Key)) {
@@ -40,8 +41,8 @@ func refuseVersion(txn session.Txn, why string) error {
 
 func repeatsVersions(union *charter.Charter, shard charter.Shard) bool {
 	for r := union.NewestRecovery(shard); r != nil; r = union.At(r.Era - 1).NewestRecovery(shard) {
-		if r.Survivor == 0 {
-			return union.At(r.Era).Rules() < charter.FourthRules
+		if r.Survivor == 0 && union.At(r.Era).Rules() < charter.FourthRules {
+			return true
 		}
 	}
 	return false

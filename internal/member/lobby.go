@@ -74,7 +74,7 @@ func (y *lobby) isFull() bool { return y.steps > reference.MaxSteps }
 // admit returns a call's request as it goes into the entry that is being gathered, unless it must wait.
 func (y *lobby) admit(c call) (q reference.Request, goes bool) {
 	q = c.Request
-	if y.m.awaitsTime(&q) || y.m.mayTear(&q) { // its client sends it again
+	if y.m.mayNotOrder(&q) { // its client sends it again
 		return q, false
 	}
 	isCrowded := len(y.wanted) > 0 && slices.ContainsFunc(y.needsOf(&q), func(n reference.Need) bool { return y.wanted[string(n.Key)] })

@@ -24,6 +24,14 @@ func (m *Member) hasOverdueTxn() bool {
 	return records != nil && records.HasLocks() && m.shardTime().Sub(records.Settled()) > allowed-reference.MaxLife
 }
 
+// mayMistakeVersion reports whether a step would compare a version for a client that has not heard of the shard's last recovery.
+// Versions can repeat after one, and only a client that knows of it guards against that.
+func (m *Member) mayMistakeVersion(q *reference.Request) bool {
+	return q.Era < m.epoch.Era && q.Step != nil && q.Step.Prepare && q.Step.Txn != nil && slices.ContainsFunc(q.Step.Txn.If, func(c reference.Comparison) bool {
+		return c.Field == reference.FieldVersion && int64(c.Number) > 0 && m.srv.Checker.Charter().ShardOf(c.Key) == m.shard
+	})
+}
+
 // mayTear reports whether a step must be left to this shard's own members, who hold an inquest first.
 func (m *Member) mayTear(q *reference.Request) bool {
 	return q.Step != nil && q.Step.Txn != nil && !m.epoch.Seats.Has(q.Client) && m.concernLostVote(q.Step.Txn, q.Step.Receipts)

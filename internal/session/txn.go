@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -20,6 +21,7 @@ type Txn struct {
 	IdempotencyBody []byte
 
 	isTentative, isAtPresent bool
+	checkedBy                *charter.Charter // or nil
 }
 
 // Tentative returns a transaction that leaves no memo if it takes its second branch. It needs rules 4.

@@ -130,7 +130,7 @@ func (p *participant) ask() {
 func (p *participant) step() {
 	s, now := p.s, p.s.host.Now()
 	c := &call{shard: p.shard, startedAt: now, deadline: p.deadline, step: p, done: p.ended}
-	if p.mustVote() {
+	if p.mustVote() && !p.isUncheckedOn(p.shard.id) { // or else it lapses
 		c.request, c.value = p.body.Prepare(s.charter(), p.shard.id, p.values, p.news()...)
 	} else {
 		c.request = p.body.Ask(s.signer.Member, p.shard.id, p.news()...)

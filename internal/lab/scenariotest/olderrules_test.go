@@ -166,6 +166,66 @@ func TestNoVersionIsComparedAfterARestoreUnderEarlierRules(t *testing.T) {
 	})
 }
 
+// L3427. Bob hears of the restore only once his guard is under way, or else the shard is restored again under rules 4.
+func TestNoGuardOnALostVersionHoldsThoughItsClientIsBehind(t *testing.T) {
+	t.Parallel()
+	key := []byte("k")
+	second := session.Compare{Key: key, Target: reference.FieldVersion, Number: 2}
+	anyValue := session.Compare{Key: key, Target: session.FieldValue, Relation: reference.NotEqual}
+	for name, c := range map[string]struct {
+		compares []session.Compare
+		isTwice  bool
+	}{"alone": {[]session.Compare{second}, false}, "with a value": {[]session.Compare{second, anyValue}, false}, "restored twice": {[]session.Compare{second}, true}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{Rules: thirdRules}, func(s *scene) {
+				s.Isolate(bob)
+				s.loseAllSince(func() { s.put(alice, "k", "lost") })
+				s.put(alice, "k", "unseen")
+				if s.awaitHome(); c.isTwice {
+					s.amend(setTerm("rules", "4"))
+					s.Wait(2 * time.Second)
+					s.loseAllSince(func() { s.put(alice, "other", "lost") })
+				}
+				s.Heal()
+				var failure error
+				hasEnded := false
+				guarded := session.Txn{If: c.compares, Then: []session.Action{{Kind: reference.Put, Key: key, Value: []byte("blind")}}}
+				s.Transact(bob, guarded, 10*time.Second, func(_ *session.TxnResult, err error) { failure, hasEnded = err, true })
+				s.await("the guard has ended", 11*time.Second, func() bool { return hasEnded })
+				if !errors.Is(failure, session.ErrInvalid) {
+					s.Fatal("the guard gives", failure)
+				}
+				s.expect(bob, "k", "unseen")
+			})
+		})
+	}
+}
+
+// L3427. The first guard is as a gateway sends it that was paused during the restore.
+func TestNoMemberComparesAVersionForAnEarlierEra(t *testing.T) {
+	play(t, sim.Setting{Rules: thirdRules}, func(plain *scene) {
+		s, key := &wideScene{scene: plain}, []byte("account")
+		s.openAccounts("100", "account")
+		s.loseAllSince(func() { s.openAccounts("900", "account") })
+		s.Wait(2 * second)
+		s.openAccounts("5", "account")
+		s.awaitHome()
+		for _, era := range []int{0, s.Epoch().Era} {
+			guarded := reference.Txn{If: []reference.Comparison{{Key: key, Field: reference.FieldVersion, Number: 2}}, Actions: []reference.Action{{Op: reference.Delete, Key: key}}}
+			q, _ := s.signed(guarded).Prepare(s.Charter(), 0, nil)
+			q.Era = era
+			for _, member := range s.Charter().Home(0) {
+				s.Send(alice, member, &frame.Requests{Calls: []frame.Call{{Request: q}}})
+			}
+			s.Wait(second)
+			r, err := s.beginTxn(session.Txn{Then: []session.Action{{Kind: reference.Get, Key: key}}})()
+			if err != nil || r.Effects[0].Found != (era == 0) {
+				s.Fatalf("after a guard of era %d, a get gives %+v, %v", era, r, err)
+			}
+		}
+	})
+}
+
 // A2221.
 func TestBlindCreditsStayFarFromOverflowUnderEarlierRules(t *testing.T) {
 	t.Parallel()
