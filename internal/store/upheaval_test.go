@@ -12,7 +12,7 @@ import (
 	"quayside.example/ledgerwatch/reference/referencetest"
 )
 
-var upheavals = flag.Uint64("upheavals", 12, "how many false states to try amid amendments")
+var upheavals = flag.Uint64("upheavals", 12, "how many false states each test of this file tries")
 
 // A1542. This is [TestNoStateFramesOrFailsTheServerThatFillsFromIt] amid amendments and eras, in a trie of several levels, and with keys that begin with each other.
 func TestNoFalseStateFramesAServerAmidAmendments(t *testing.T) {
@@ -30,6 +30,23 @@ func TestNoFalseStateFramesAServerAmidAmendments(t *testing.T) {
 				s.upheaval = s.amendByChance
 				return s.live(past)
 			}, drawFrom(seed))
+		})
+	}
+}
+
+// A3502. The copy has often run every write itself, so that all it fetches is false.
+func TestNoFalseStateFramesAServerThatIsNearlyUpToDate(t *testing.T) {
+	t.Parallel()
+	for seed := range *upheavals {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			draw := drawFrom(seed)
+			trySchemes(func(past []uint64) *scheme {
+				s := newScheme(t, reference.NewestRules).live(past)
+				for range len(past) + 2 {
+					s.Wait(time.Minute)
+				}
+				return s
+			}, func(name string, least, most int) []uint64 { return draw(name, min(least, 2), min(most, 8)) })
 		})
 	}
 }

@@ -90,10 +90,11 @@ func (c *Copy) writeFetched(f fetched) {
 
 // noteRival has no change read from a version's revision if it is about to displace another in the index, as under a false state root.
 func (c *Copy) noteRival(l reference.Link) {
-	if l.Revision > c.fetchedClock || c.storedSlot(l) == 0 {
+	slot := c.storedSlot(l)
+	if slot == 0 {
 		return
 	}
-	if _, err := l.Open(versionRow(c.get(rowVersion, c.storedSlot(l))).encoded()); err != nil {
+	if _, err := l.Open(versionRow(c.get(rowVersion, slot)).encoded()); err != nil {
 		c.compacted = max(c.compacted, l.Revision)
 		c.touch()
 	}

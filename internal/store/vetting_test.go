@@ -90,6 +90,16 @@ func TestOldVersionsThatDoNotHangTogetherFrameNobody(t *testing.T) {
 	}
 }
 
+// A3502. The copy has run that record's entry itself, and has never fetched a version before.
+func TestAFetchedVersionInThePlaceOfOneThatWasRunFramesNobody(t *testing.T) {
+	p := newPlotUnder(t, charter.FourthRules)
+	record := must(reference.ParseRecord(p.put(p.key, "1")))
+	p.Wait(time.Minute)
+	p.settle()
+	p.forge(only(recordItem(p.ghost, p.invent(p.lookalike(p.ghost, record.Link())).Append(nil))))
+	p.tryListing()
+}
+
 // K11. However little time its walks get, a copy that has filled from a true root comes to serve all of its past.
 func TestACopyThatHasFilledServesOldRevisionsOnceItHasVettedThem(t *testing.T) {
 	p := newPlotUnder(t, charter.FourthRules)
