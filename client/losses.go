@@ -23,7 +23,7 @@ func lossesOf(c *charter.Charter, ahead time.Duration) map[charter.Shard][]*loss
 	losses := map[charter.Shard][]*loss{}
 	for shard := range charter.Shard(c.Shards()) {
 		for _, r := range ranking.LossyRestores(c, shard) {
-			dated, lapsed := reference.TimeOf(r.Time), reference.TimeOf(r.Time.Add(closing.RecoveryLapse+ahead))
+			dated, lapsed := reference.TimeOf(r.Time), reference.TimeOf(r.Time.Add(closing.RecoveryLapse+r.Lease+ahead))
 			losses[shard] = append(losses[shard], &loss{base: r.BaseIndex, dated: uint64(dated), firstNew: uint64(lapsed)})
 		}
 	}

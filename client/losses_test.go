@@ -11,6 +11,18 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
+// H3447. The wait for leases does not use up a restore's hour, and the old members may serve until it ends.
+func TestARestoreMayHaveLostWritesUntilItsLeasesEnded(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 1, func(d *charter.Draft) { d.Rules = charter.FourthRules })
+	noon := time.Date(2027, 1, 31, 12, 0, 0, 0, time.UTC)
+	c = chartertest.Amended(c, charter.Change{
+		Kind: charter.Recover, Epoch: 1, Term: noon.Format(time.RFC3339), Seats: []string{"s1", "s2", "s3"}, Base: charter.FormatBase(90, wire.Hash{9}),
+	})
+	if until := reference.Time(lossesOf(c, 0)[0][0].firstNew).Wall().Sub(noon); until < time.Hour+c.Limits().Lease {
+		t.Errorf("writes count as kept from %v after the restore's date", until)
+	}
+}
+
 // W2249: a delete that has left no version is in doubt only where a recovery may have cut it off.
 func TestOnlyALossyRecoveryPutsADeleteInDoubt(t *testing.T) {
 	c, _ := chartertest.New(4, 4, 1, 2)

@@ -641,6 +641,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-a3501-two-colluders-false-listing.md](bug-a3501-two-colluders-false-listing.md): nobody shows the third member a listing that the other two have falsified. Open.
 - [bug-h3442-status-is-silent-about-full-disks.md](bug-h3442-status-is-silent-about-full-disks.md): `status` gave no warning while no server could take a seat.
 - [bug-h3445-councillors-that-start-too-soon.md](bug-h3445-councillors-that-start-too-soon.md): the manual let a firm start a successor that might yet be proposed again.
+- [bug-a3502-a-fetched-version-displaces-one-that-was-run.md](bug-a3502-a-fetched-version-displaces-one-that-was-run.md): one more invented state convicted the server that filled from it.
+- [bug-h3447-a-restore-outlasts-its-hour.md](bug-h3447-a-restore-outlasts-its-hour.md): the manual and `torn` took a restore to lapse a lease too soon.
+- [bug-h3448-go-programs-at-the-switch.md](bug-h3448-go-programs-at-the-switch.md): no upgrade step said to rebuild Go programs.
 
 ## Superseded entries
 

@@ -29,7 +29,15 @@ Until a quorum of the new council runs, only retired keys speak for an epoch, an
 | Count a certificate while more than a third of the councillors in force have signed it | A rogue, a leaked key and one councillor that has missed the amendment could make one. It also fails when two of four are replaced |
 | Count the last council's certificates until the next amendment | Its stolen keys could forge votes, and so money, for that long |
 
-**So no whole fix is possible.** To a gateway that starts, or a shard that has never met the other, a true epoch and one forged with the retired keys are signed alike. Whoever takes the first takes the second. This is an argument: none of the three was built.
+To a gateway that starts, or a shard that has never met the other, a true epoch and one forged with the retired keys are signed alike. So only somebody else's word can tell them apart. Two ways were built, tried against the client and the reference, and taken out:
+
+| Built | Result |
+|---|---|
+| The last of those three | The marked test passed, and `TestRetiredCouncillorsBeginNoEpoch` failed. Replacing stolen keys would no longer make them useless |
+| The amendment lists the present epochs by hash, so that the firms' own signatures speak for them | The payment was made. With the list of an earlier epoch it was refused as before |
+
+The second is sound, but only narrows the bug. The list is made before the first firm signs, and every restart of a member in the hours or days until the last one does ends an epoch in each of its shards.
+It also takes a new kind of change in the charter's format, with 64 digits for each shard, kept for ever. And each firm would have to check the list online, or its drafter could slip a forged epoch in. We judged that too much for a pause that ends when the new councillors are started.
 
 **Tests.** `TestPaymentsGoOnWhileAFirmJoins`, `TestAPaymentWaitsForAChangedCouncil`, `TestAPaymentThatAChangedCouncilHoldsUpIsRefusedAndLocksNothing`, `TestACertificateOutlastsTheGrowthOfItsCouncilWhileOneSignerMustBeHonest`, `TestAChangeOfCouncillorsThatWouldStopPaymentsIsRefused` and `TestNobodySignsWhatPublishWouldRefuse`.
 `TestPaymentsGoOnWhileAChangedCouncilLacksItsQuorum` is marked, for what is left.

@@ -28,7 +28,7 @@ type header struct {
 	restored uint64
 }
 
-// noTime is the time of an entry whose leader does not know all three members' clocks.
+// noTime is the time of an entry whose leader does not know the union's time.
 const noTime Time = 1
 
 var headerKey = kindHeader.mark(wire.Hash{})

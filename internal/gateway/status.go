@@ -204,7 +204,7 @@ func rulesWarnings(c *charter.Charter, servers []client.ServerStatus) []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("The union goes by rules %d, whose faults the changelog lists. Every server is ready for later ones: "+
-		"once all gateways are too, amend `set-term rules %d`.", c.Rules(), known)}
+		"once all gateways and Go programs are too, amend `set-term rules %d`.", c.Rules(), known)}
 }
 
 func textOf(err error) string {

@@ -35,7 +35,7 @@ func (m *Member) Recovered() uint64 {
 	return named
 }
 
-// Hurry says that a reader waits for the shard to be settled through a revision. Once all three members' clocks have reached that,
+// Hurry says that a reader waits for the shard to be settled through a revision. Once the union's time has reached that,
 // a leader moves the shard's there, and passes receipts on at once. So a shard ticks more than each second only for a reader, and
 // all readers of one revision share the tick. It reports whether a Step must follow.
 func (m *Member) Hurry(revision uint64) bool {
