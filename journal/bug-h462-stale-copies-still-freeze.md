@@ -16,7 +16,7 @@
 
 **Fix.** A server that hears two members say what their era has kept stores both signed reports, with their certified epoch: a *testimony* (`internal/member/testimony.go`).
 After a second recovery, members ask each other for those once in each epoch, and a copy that is unproven keeps asking. It follows them back from the present era, and takes the lowest index on the way.
-So it still takes two members of each era to have a copy replaced.
+So it still takes two members of each era to have a copy replaced. Two stale backups beside a survivor no longer need discarding either (`TestTwoStaleBackupsBesideASurvivorNeedNoDiscarding`).
 
 **Cost.** One more kind of `Want`, in protocol 7, and up to eight testimonies on the disk for each recovered shard.
 

@@ -1434,3 +1434,5 @@ These had a minority write after all servers had restarted, which [cannot be tol
 ## Memos before rights
 
 - `TestARepeatGetsItsOutcomeAfterItsRightsAreGone` demanded "denied" for another call under a used idempotency key. Under rules 4 it now demands "reused" ([W3425](bug-w3425-denied-in-another-form.md)), and reads both keys back.
+
+**H462, by its author.** The tests of H2640 and H2820 need stale copies that cannot be proven. Their scene now drops the asks for testimonies. Their assertions are unchanged.

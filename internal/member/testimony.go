@@ -98,8 +98,8 @@ func (m *Member) noteTestimony(r frame.SignedReport) {
 func (f *filler) askForTestimonies(now time.Duration) {
 	m, h := f.m, &f.hearing
 	hasEarlierRecovery := m.kept.Era > m.srv.Checker.Charter().Founding().Version()
-	isWanted := f.isUnproven() || m.state == Open && h.asks < charter.Seats
-	if !hasEarlierRecovery || !isWanted || m.state == Frozen || now < h.dueAt || f.receipts.IsBusy() {
+	isWanted := f.isUnproven() || hasEarlierRecovery && m.state == Open && h.asks < charter.Seats
+	if !isWanted || m.state == Frozen || now < h.dueAt || f.receipts.IsBusy() {
 		return
 	}
 	from := m.epoch.Seats[h.asks%charter.Seats].Server
@@ -123,7 +123,9 @@ func (f *filler) askForTestimonies(now time.Duration) {
 func (m *Member) allKept() []closing.Kept {
 	all := []closing.Kept{m.kept}
 	for _, t := range m.testimonies() {
-		if later := all[len(all)-1]; t.epoch.Era == later.Era {
+		if later := all[len(all)-1]; t.epoch.Era == m.epoch.Era && t.kept().Index > later.Index { // two members may be lost by now
+			all[0] = t.kept()
+		} else if t.epoch.Era == later.Era {
 			all = append(all, closing.Kept{Era: t.kept().Era, Index: min(t.kept().Index, later.Index)})
 		}
 	}

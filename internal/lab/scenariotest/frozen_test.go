@@ -10,13 +10,19 @@ import (
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
-// staleBackups returns a's and b's, from before a `recover` that has lost nothing. The ledger since is truncated.
+// staleBackups returns a's and b's, from before a `recover` that has lost nothing. The ledger since is truncated, and no testimony is to be had.
 func (s *scene) staleBackups() (ofA, ofB *disk.Memory) {
 	ofA, ofB = s.backUp(a), s.backUp(b)
 	s.wipe(a, b)
 	s.recoverAsAdvised()
 	s.put(alice, "k", "new")
 	s.expectWhole()
+	s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+		if w, ok := f.(*frame.Want); ok && w.Need == frame.NeedTestimonies {
+			return nil
+		}
+		return f
+	})
 	return ofA, ofB
 }
 

@@ -102,3 +102,16 @@ func TestNoTestimonyHasACopyOfALostWriteReplaced(t *testing.T) {
 		}
 	})
 }
+
+// H462, H2742: the survivor alone has the word of the two members that have gone back.
+func TestTwoStaleBackupsBesideASurvivorNeedNoDiscarding(t *testing.T) {
+	play(t, sim.Setting{Retention: second}, func(s *scene) {
+		ofA, ofB := s.staleBackups()
+		s.Tamper(nil)
+		s.StartOn(a, ofA)
+		s.StartOn(b, ofB)
+		s.recoverAsAdvised()
+		s.expectWhole()
+		s.expect(bob, "k", "new")
+	})
+}
