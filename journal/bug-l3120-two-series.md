@@ -19,3 +19,4 @@ We also weighed refusing a series that overlaps another. A wider one cannot find
 And the cost above stopped a move that followed a trial import, until [H3361](bug-h3361-a-trial-blocks-a-move.md) was fixed.
 
 It also found that a series which 13fd760d had begun was half applied (L3366), since its keys have no marks. A bookmark now says that its series has them, and any other series is refused before anything is written: `TestASeriesThatAnOlderProgramBeganIsRefused`.
+A full import that 13fd760d had left unfinished has no bookmark, and still got one with marks when it was run again (L3428). It now gets one without, if any key was created as that program does it: `TestASeriesWhoseFullImportAnOlderProgramLeftIsRefused`.

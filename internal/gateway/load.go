@@ -49,6 +49,8 @@ const (
 	Written Fate = 'W'
 	Same    Fate = 'S' // the key was as the item says already
 	Differs Fate = 'D' // and was left alone
+	// Unmarked is Same, for a key that was created as an import of 13fd760d does it. No series can replace it.
+	Unmarked Fate = 'U'
 )
 
 var (
@@ -162,7 +164,7 @@ func (c *loading) reconcile(t *Item) (Fate, *Problem) {
 		return 0, problem
 	}
 	switch isSame := now.Found != t.Deleted && bytes.Equal(now.Value, t.Value); {
-	case isSame && (!c.mayReplace && c.newest == 0 || export.IsBookkeeping(t.Key, uint32(len(t.Value)))):
+	case isSame && (!c.mayReplace && c.series == "" || export.IsBookkeeping(t.Key, uint32(len(t.Value)))):
 		return Same, nil
 	case !isSame && !c.mayReplace:
 		return Differs, nil
@@ -190,6 +192,8 @@ func (c *loading) goByWriter(t *Item, isSame bool) (Fate, *Problem) {
 	switch isOwn := c.isOwn(&v.Write); {
 	case isOwn && (isSame || staysAsItIs):
 		return Same, nil
+	case !c.mayReplace && v.Write.If && v.Write.Expect == reference.StillAbsent && !v.Write.Idempotency.IsSet():
+		return Unmarked, nil
 	case staysAsItIs:
 		return c.holdBack(c.otherBookmark(&v.Write))
 	case !isOwn:

@@ -24,6 +24,8 @@ type Imported struct {
 	Same     int            `json:"same"`
 	Kept     int            `json:"conflicts"` // keys that hold something else, and were left alone
 	Examples []string       `json:"conflict_examples,omitempty"`
+
+	hasUnmarked bool
 }
 
 const mostExamples = 100
@@ -32,6 +34,8 @@ func (d *Imported) count(t *gateway.Item, fate gateway.Fate) {
 	switch {
 	case fate == gateway.Same:
 		d.Same++
+	case fate == gateway.Unmarked:
+		d.Same, d.hasUnmarked = d.Same+1, true
 	case fate == gateway.Differs:
 		if d.Kept++; d.Kept <= mostExamples {
 			d.Examples = append(d.Examples, string(t.Key))
@@ -117,6 +121,8 @@ func (s *spool) create(ctx context.Context, origin *export.Origin, done *Importe
 	switch {
 	case at.predatesMarks():
 		return nil
+	case at.text == "" && done.hasUnmarked: // an older program began this import, and was interrupted
+		text = strings.TrimSuffix(text, gateway.WithMarks)
 	case at.text == "" || at.predatesARestore(s.charter()):
 	case done.Kept > 0: // the union may have the records of another export, and then goes on from that one
 		return nil

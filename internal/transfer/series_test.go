@@ -382,3 +382,16 @@ func TestASeriesThatAnOlderProgramBeganIsRefused(t *testing.T) {
 	must(to.load(paths[0]))
 	to.refuses(string(must(os.ReadFile(paths[1]))), "older program")
 }
+
+// L3428. One key is as 13fd760d imports it.
+func TestASeriesWhoseFullImportAnOlderProgramLeftIsRefused(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, 1), start(t, 1, only("c1", ""))
+	paths := from.series("a/", records{"a/x": "1", "a/y": "1"}, records{"a/x": "0", "a/y": "2"})
+	must(to.c1.Do(labtest.Context(t), client.Op{Kind: client.Put, Key: []byte("a/x"), Value: []byte("1"), If: true, Expect: reference.StillAbsent}))
+	if done := must(to.load(paths[0])); done.Same != 1 || done.Written != 1 || done.Kept != 0 {
+		t.Errorf("the full import is not finished: %+v", done)
+	}
+	to.refuses(string(must(os.ReadFile(paths[1]))), "older program")
+	to.has("a/y", "1")
+}
