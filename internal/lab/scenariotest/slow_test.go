@@ -151,6 +151,33 @@ func TestTwoMembersThatKeepPausingAreReplaced(t *testing.T) {
 	}
 }
 
+// H1040.
+func TestAServerThatMostlyStandsStillIsSoonReplaced(t *testing.T) {
+	for name, id := range map[string]charter.ID{"the leader": a, "a follower": b} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{}, func(s *scene) {
+				if at := s.stutter(id, 180*time.Millisecond, 40*time.Millisecond, 15*second); at > 4*second {
+					s.Errorf("it has a seat after %v", at)
+				}
+				s.awaitHome()
+			})
+		})
+	}
+}
+
+func TestTwoStallsCostNoSeat(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		const stopped = 330 * time.Millisecond
+		before := s.Epoch().Number
+		for _, apart := range []time.Duration{second / 10, second, 3 * second / 2, 2 * second} {
+			s.stutter(a, stopped, apart, 2*(stopped+apart))
+			if s.Wait(10 * second); s.Epoch().Number != before {
+				s.Fatalf("with %v between them, the epoch has gone from %d to %d", apart, before, s.Epoch().Number)
+			}
+		}
+	})
+}
+
 func TestASlowServerIsReplacedAsSoonAsADeadOne(t *testing.T) {
 	knownbug.Open(t, "H1040", "it has a seat after")
 	play(t, sim.Setting{}, func(s *scene) {
