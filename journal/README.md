@@ -644,6 +644,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-a3502-a-fetched-version-displaces-one-that-was-run.md](bug-a3502-a-fetched-version-displaces-one-that-was-run.md): one more invented state convicted the server that filled from it.
 - [bug-h3447-a-restore-outlasts-its-hour.md](bug-h3447-a-restore-outlasts-its-hour.md): the manual and `torn` took a restore to lapse a lease too soon.
 - [bug-h3448-go-programs-at-the-switch.md](bug-h3448-go-programs-at-the-switch.md): no upgrade step said to rebuild Go programs.
+- [bug-c3402-too-few-files.md](bug-c3402-too-few-files.md): a councillor started with so few files that idle connections ended it.
 
 ## Superseded entries
 

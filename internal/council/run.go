@@ -54,6 +54,9 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if cfg.Charter == nil {
 		return errors.New("a councillor needs a charter")
 	}
+	if err := transport.CheckFiles(cfg.Charter); err != nil {
+		return err
+	}
 	p := &process{began: time.Now(), logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), checker: charter.NewChecker(cfg.Charter)}
 	key, table, err := openFolder(cfg.Dir, p.logger)
 	if err != nil {

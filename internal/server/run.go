@@ -39,6 +39,9 @@ func runIncarnation(ctx context.Context, cfg Config) (err error) {
 	if self := cfg.Charter.Owner(cfg.Key); self == nil || self.Role != charter.Server {
 		return errors.New("the charter has no server with this key: check that the key file and the charter belong together")
 	}
+	if err := transport.CheckFiles(cfg.Charter); err != nil {
+		return err
+	}
 	if err := store.ClaimFolder(cfg.Dir); err != nil {
 		return err
 	}

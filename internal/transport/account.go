@@ -71,6 +71,15 @@ func (t *Transport) accountsOf(m *charter.Member) *accounts {
 	return a.(*accounts)
 }
 
+// CheckFiles returns an error if a server or councillor may open too few files. Others' handshakes and clients can take three quarters
+// of them, and the rest must do for its disk and its peers.
+func CheckFiles(c *charter.Charter) error {
+	const forDisk = 32
+	own := forDisk + 2*c.Firms() + len(c.Servers())
+	_, err := openfiles.Beyond(own, 3*own)
+	return err
+}
+
 // firmsFiles returns the connBytes of the connections that one firm's clients may have. All firms' together leave half of the files free.
 func (t *Transport) firmsFiles() int64 {
 	return int64(min(openfiles.Share(2*t.charter().Firms()), math.MaxInt32)) * connBytes
