@@ -19,13 +19,12 @@ Four servers with 1,000 shards and 100 puts a second took 85 to 92% of one core 
 | Change | What it gained |
 |---|---|
 | A server that is late with one status is asked for no other, until its connection ends or 10 s have passed | From 20 to 35 s after the thaw, 98%, 100% and 8% of the puts were answered, against 0%, 0%, 0% and 44% |
-| A client that only watches asks for remains only beside a frozen copy. `Poll`, by which a `recover` is drafted, still does | During the freeze the gateways took 10% of the core, against 26 to 31%, and statuses 5% of a server's time, against 40 to 50% |
 | A follower that pauses counts a complaint only from when its shard serves. Until then the withdrawal may be queued | That ground had moved about 250 shards in the run with 8%. |
 | A member asks for a receipt only once that is a time-out late | A server got about 10 supplies in 5 s, against 400 to 700 |
 | Stalled shards are asked about twice a second, together, and not at each tick | A server got about 70 polls in 5 s, against 240 |
 | The council is polled at most twice in the time that an answer takes | With no fault the councillors took 5% of the core, against 9% |
 
-With all of them, 99 to 100% of those puts were answered in four runs of four. The earlier build had 7%, 14% and 100%.
+With all of them, and the rule on remains below, 99 to 100% of those puts were answered in four runs of four. The earlier build had 7%, 14% and 100%.
 
 **Cost.** If an ask or a status is dropped and the connection lasts, that server seems out of reach for up to 7 s.
 
@@ -33,11 +32,13 @@ With all of them, 99 to 100% of those puts were answered in four runs of four. T
 
 - Only eight shards going home at once while queues are long: within the noise, in four runs.
 - A beat every 3 s while queues are long. After a restart 460 of 1,000 shards were home in 46 s, against 378, once each. Too much relies on a beat each second for so little.
+- Asking for remains only in a `Poll`, or beside a frozen copy. During the freeze the gateways then took 10% of the core, against 26 to 31%. But a gateway's status drafts its `recover` from them, so it advised none after two disks were lost.
+  The check from outside found that. The test is `TestAClientThatOnlyWatchesAsksForTheRemainsOfLostDisks`.
 - Bearing that complaint for a time-out. A pause of its own makes a server forget how long its echoes have been owed, so that failed in 13 seeds of 20.
 - Not stopping for a wish that has outlived its fault. A follower sees the complaint with the wish, so by reading that would hardly ever apply.
 
 **Wrong guesses.** That going home and false complaints were the cause. And [that charging frames by wall time shuts nobody out](going-home.md).
 
-**Tests.** `TestAServerThatIsLateWithItsStatusIsAskedForNoOther`, `TestRemainsAreAskedForOnlyByWhoeverNeedsThem`, `TestAComplaintWhoseWithdrawalIsQueuedCostsNoSeat`, `TestNoReceiptIsAskedForThatIsOnlyQueued`,
+**Tests.** `TestAServerThatIsLateWithItsStatusIsAskedForNoOther`, `TestAComplaintWhoseWithdrawalIsQueuedCostsNoSeat`, `TestNoReceiptIsAskedForThatIsOnlyQueued`,
 `TestStalledShardsAreAskedAboutInFewFrames` and `TestAnswersThatAreAllSlowHaveTheCouncilPolledSeldom`.
 `TestAStarvedUnionSettlesAfterAPause` wants 2,000 shards on one core home within 30 s, and is expected to fail. It runs only with `LEDGERWATCH_STARVED=1`, as the outcome depends on that core's speed.

@@ -62,32 +62,20 @@ func TestAServerThatIsLateWithItsStatusIsAskedForNoOther(t *testing.T) {
 	expectReachable(true, "after its connection has ended")
 }
 
-func TestRemainsAreAskedForOnlyByWhoeverNeedsThem(t *testing.T) {
-	for name, arrange := range map[string]func(*world){
-		"a poll": func(w *world) { w.poll() },
-		"a frozen copy": func(w *world) {
-			w.statuses[w.members(0)[2]] = &frame.Status{Seats: []frame.SeatStatus{{State: frame.SeatFrozen}}}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, 1)
-			w.refreshFor(2 * time.Second)
-			w.dead[w.members(0)[0]], w.dead[w.members(0)[1]] = true, true
-			hasAsked := false
-			w.script = func(_ charter.ID, f frame.Frame) bool {
-				ask, ok := f.(*frame.StatusAsk)
-				hasAsked = hasAsked || ok && ask.Remains
-				return false
-			}
-			if w.refreshFor(5 * time.Second); hasAsked {
-				t.Error("it has asked for them, only because two members are away")
-			}
-			arrange(w)
-			hasAsked = false
-			if w.refreshFor(3 * time.Second); !hasAsked {
-				t.Error("it does not ask for them")
-			}
-		})
+// A gateway's status drafts a `recover` from these.
+func TestAClientThatOnlyWatchesAsksForTheRemainsOfLostDisks(t *testing.T) {
+	w := newWorld(t, 1)
+	w.refreshFor(2 * time.Second)
+	lost := &frame.Status{Seats: []frame.SeatStatus{{State: frame.SeatLost}}}
+	w.statuses[w.members(0)[0]], w.statuses[w.members(0)[1]] = lost, lost
+	hasAsked := false
+	w.script = func(to charter.ID, f frame.Frame) bool {
+		ask, ok := f.(*frame.StatusAsk)
+		hasAsked = hasAsked || ok && ask.Remains && to == w.members(0)[2]
+		return false
+	}
+	if w.refreshFor(3 * time.Second); !hasAsked {
+		t.Error("the survivor is not asked for them")
 	}
 }
 

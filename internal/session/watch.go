@@ -115,7 +115,7 @@ func (s *Session) watch(now time.Duration) {
 	if !w.on || now < w.dueAt {
 		return
 	}
-	w.dueAt, w.turn, w.fears = now+watchEvery, w.turn+1, s.stillNeedsRemains()
+	w.dueAt, w.turn, w.fears = now+watchEvery, w.turn+1, s.FearsDisaster()
 	members := s.watched()
 	turns := min(maxTurns, (len(members)+watchAtOnce-1)/watchAtOnce)
 	for i, id := range members {
@@ -123,16 +123,6 @@ func (s *Session) watch(now time.Duration) {
 			s.inquire(id, now)
 		}
 	}
-}
-
-// stillNeedsRemains reports whether a client that only watches should ask for them. They are dear to show and to check, and are of use only
-// to whoever has polled in order to draft a `recover`, and for the advice on a frozen copy.
-func (s *Session) stillNeedsRemains() bool {
-	hasFrozenCopy := func(id charter.ID) bool {
-		f := s.peer(id).status
-		return f != nil && slices.ContainsFunc(f.Seats, func(seat frame.SeatStatus) bool { return seat.State == seatFrozen })
-	}
-	return (s.watching.fears || slices.ContainsFunc(s.charter().Servers(), hasFrozenCopy)) && s.FearsDisaster()
 }
 
 // Poll asks every member how it is, and returns the time at which it did.
@@ -156,7 +146,7 @@ func (s *Session) Polled(since time.Duration) bool {
 // Refresh asks every member that was not asked lately.
 func (s *Session) Refresh() {
 	now := s.host.Now()
-	s.watching.fears = s.stillNeedsRemains()
+	s.watching.fears = s.FearsDisaster()
 	for _, id := range s.watched() {
 		if p := s.peer(id); p.phase == unasked || now-p.askedAt > watchEvery+2*TickEvery {
 			s.inquire(id, now)
