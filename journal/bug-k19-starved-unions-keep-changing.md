@@ -1,6 +1,6 @@
 # K19: on starved cores, a union stayed down after its fault had gone
 
-> **Current.** Its main cause is mended, with what was left of [H1501](bug-h1501-a-starved-union-stays-down.md). Shards still go home slowly on a full core: see [H2110](bug-h2110-returning-server-rereads-receipts.md).
+> **Current.** Open, with what is left of [H1501](bug-h1501-a-starved-union-stays-down.md). One cause is mended. Shards still go home slowly on a full core: see [H2110](bug-h2110-returning-server-rereads-receipts.md).
 
 **Found by** [the check from outside](promises-without-a-row.md).
 
@@ -24,7 +24,15 @@ Four servers with 1,000 shards and 100 puts a second took 85 to 92% of one core 
 | Stalled shards are asked about twice a second, together, and not at each tick | A server got about 70 polls in 5 s, against 240 |
 | The council is polled at most twice in the time that an answer takes | With no fault the councillors took 5% of the core, against 9% |
 
-With all of them, and the rule on remains below, 99 to 100% of those puts were answered in four runs of four. The earlier build had 7%, 14% and 100%.
+Rows two to five were measured two or more at a time, each by its own count. In all, on a crowded host:
+
+| Build | Runs | With 99% or more of those puts answered | With under half |
+|---|--:|--:|--:|
+| Before | 8 | 1 | 3 |
+| **After** | 10 | 8 | 2 |
+| With the rule on remains too, which was taken out | 6 | 6 | 0 |
+
+**Left to try.** Asking for no remains while members are merely away, and no disk is lost or frozen. The two bad runs were not traced.
 
 **Cost.** If an ask or a status is dropped and the connection lasts, that server seems out of reach for up to 7 s.
 

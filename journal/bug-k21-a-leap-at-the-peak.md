@@ -8,4 +8,7 @@
 
 **Cause.** Unknown. Three runs of over a minute on six full cores showed only [a later bug](bug-h2881-doubts-refuse-calls-at-the-peak.md), whose code did not exist then.
 
-**Test.** None, as it has not been reproduced.
+Two more runs of a minute, with eight servers and 16,000 calls a second on four cores of a crowded machine, failed no call. No second's p99 was over 0.8 s.
+The first guesses, a compaction or the host's write-back after 28 s, need the peak's volume of writes, and so were not tested by these.
+
+**Test.** None, as it has not been reproduced. The simulator has neither of those, and a stall that a test makes itself would show nothing.

@@ -1436,3 +1436,5 @@ These had a minority write after all servers had restarted, which [cannot be tol
 - `TestARepeatGetsItsOutcomeAfterItsRightsAreGone` demanded "denied" for another call under a used idempotency key. Under rules 4 it now demands "reused" ([W3425](bug-w3425-denied-in-another-form.md)), and reads both keys back.
 
 **H462, by its author.** The tests of H2640 and H2820 need stale copies that cannot be proven. Their scene now drops the asks for testimonies. Their assertions are unchanged.
+
+**K19, by its author.** A test that a watching client asks for no remains went with [its rule](bug-k19-starved-unions-keep-changing.md). `offerToLateUnion` now takes its delay as an argument, and reports a failed call before a slow one. Its limits are the same.
