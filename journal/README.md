@@ -278,6 +278,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h3480-locks-that-outlast-a-wait.md](bug-h3480-locks-that-outlast-a-wait.md): open: a rogue's overlapping locks keep payments out if each outlasts an attempt.
 - [bug-h3363-the-bound-on-blind-credits.md](bug-h3363-the-bound-on-blind-credits.md): open: before rules 4, honest credits meet the bound that hides a balance.
 - [bug-l3427-a-guard-from-before-the-restore.md](bug-l3427-a-guard-from-before-the-restore.md): a client that had not heard of a restore let a guard on a lost version hold.
+- [bug-h3541-freed-keys-fill-a-shard.md](bug-h3541-freed-keys-fill-a-shard.md): freed keys used up a healthy shard's locks.
+- [bug-l3540-a-takeover-undid-a-newer-import.md](bug-l3540-a-takeover-undid-a-newer-import.md): older changes took over what a newer trial had imported.
 - [deals.md](deals.md): how the simulator and the check from outside judge every kind of transaction.
 - [bug-l3362-an-old-gateways-chain.md](bug-l3362-an-old-gateways-chain.md): an old gateway's Txn with a read at a revision applied twice under rules 4.
 - [bug-w2702-repeats-that-read-the-past.md](bug-w2702-repeats-that-read-the-past.md): repeats of an etcd Txn that reads at a revision were answered wrongly.

@@ -15,6 +15,6 @@
 | Go by the keys' own locks | A false state could frame a server that fills from it |
 | List the keys that still wait, when the transaction is decided | A false state could have it decided again, and the list grow after a server had relied on it. Freed keys are only ever added to |
 
-**Cost.** Up to 20 bytes of state for such a transaction. Its freed keys count against the shard's 32,768 locks until it ends, which bounds that at about 40 kB in a proof.
+**Cost.** Up to 20 bytes of state for such a transaction. At first each freed key also counted as a lock, which caused [H3541](bug-h3541-freed-keys-fill-a-shard.md).
 
 **Tests.** `TestATagIsReadThoughItsPaymentWaitsBehindAStalledOne`, `TestAClaimMayPassTheKeysThatAWaitingPaymentHasFreed`.

@@ -1,6 +1,7 @@
 package reference_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -182,4 +183,23 @@ func TestAShardInDoubtBelievesOneWhoseRecoverWasNotUsed(t *testing.T) {
 	b.Amend(chartertest.Amended(b.Charter, recovery(1, b.Now)))
 	b.expect(b.Ask(payment, 0, b.Ask(payment, 2).Receipt()), "prepared late")
 	b.expect(b.Ask(payment, 0, b.Ask(payment, 1).Receipt()), "committed")
+}
+
+// H3541. Each wide transaction has freed all its keys but the account, where it waits behind one that has stalled.
+func TestFreedKeysLeaveRoomForOtherTransactions(t *testing.T) {
+	b := newestBank(t)
+	account, other := on(0, "busy"), on(0, "other")
+	b.Commit(b.txn(b.Put(account, "0")))
+	b.Prepare(b.txn(credit(account, 1), b.Put(on(1, "stopped"), "")), 0)
+	wide := []reference.Action{credit(account, 1)}
+	for i := range reference.MaxTxnKeys - 1 {
+		wide = append(wide, reference.Action{Op: reference.Get, Key: []byte(on(0, "line"+strconv.Itoa(i)+"/"))})
+	}
+	for range 300 {
+		if v := b.Prepare(b.txn(wide...), 0); v.Vote.State != reference.Committed {
+			t.Fatal("a wide transaction is", v.Vote.State)
+		}
+	}
+	b.Commit(b.txn(b.Put(other, "made")))
+	b.expectData(other, "made")
 }

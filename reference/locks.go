@@ -62,6 +62,9 @@ func readUnfinished(r *wire.Reader) Unfinished {
 // Besides [MaxUnfinished], these bound what all the transactions on one shard hold, and so what a proof needs of it.
 const maxLocks, maxHeld = 2 * MaxUnfinished, 64 << 20
 
+// So many freed keys count as one lock, since they take less room in a proof than the hold of one add.
+const freedPerLock = 64
+
 // books are the long values that a segment has opened. They change too often to be encoded each time, and are put back at the checkpoint.
 type books struct {
 	unfinished []Unfinished // by proposal
@@ -120,7 +123,7 @@ func (m *Machine) Unfinished() []Unfinished {
 
 func (b *books) hasRoomFor(u Unfinished) bool {
 	for i := range b.unfinished {
-		u.locks, u.bytes = u.locks+b.unfinished[i].locks+b.unfinished[i].freed.size(), u.bytes+b.unfinished[i].bytes
+		u.locks, u.bytes = u.locks+b.unfinished[i].locks+b.unfinished[i].freed.size()/freedPerLock, u.bytes+b.unfinished[i].bytes
 	}
 	return len(b.unfinished) < MaxUnfinished && u.locks <= maxLocks && u.bytes <= maxHeld
 }

@@ -24,9 +24,17 @@ const (
 	BookmarkInfix = export.Reserved + "bookmark " // in its key, between the prefix and the union
 	UnderWay      = "the unfinished "
 	UpTo          = " up to revision "
+	AfterRestore  = " after restore "
 	WithMarks     = " with marks"
 	HeldTo        = " and held to revision " // changes that end before that are refused
 )
+
+// ReachKey returns the key of a second record beside a bookmark. After [UpTo] it has the newest write of any full import that the series has begun,
+// since one that is interrupted or has conflicts writes keys and leaves the bookmark alone.
+func ReachKey(bookmark []byte) []byte {
+	end := bytes.LastIndex(bookmark, []byte(BookmarkInfix)) + len(BookmarkInfix)
+	return fmt.Append(slices.Clone(bookmark[:end]), wire.Sum(bookmark[end:]))
+}
 
 // NumberIn returns the number that follows some words in a bookmark's text.
 func NumberIn(text, words string, otherwise uint64) (n uint64) {
@@ -81,8 +89,18 @@ func (c *loading) mayTakeOver(bookmark []byte) (bool, *Problem) {
 	if len(bookmark) <= len(c.bookmark) {
 		return false, nil
 	}
-	other, problem := c.do(client.Op{Kind: client.Get, Key: bookmark})
-	return problem == nil && NumberIn(string(other.Value), UpTo, math.MaxUint64) <= c.newest, problem
+	var texts [2]string
+	for i, key := range [...][]byte{bookmark, ReachKey(bookmark)} {
+		got, problem := c.do(client.Op{Kind: client.Get, Key: key})
+		if problem != nil {
+			return false, problem
+		}
+		texts[i] = string(got.Value)
+	}
+	text, reach := texts[0], texts[1]
+	mayHaveGoneBack := NumberIn(text, AfterRestore, 0) != NumberIn(c.holds, AfterRestore, 0)
+	furthest := max(NumberIn(text, UpTo, math.MaxUint64), NumberIn(text, HeldTo, 0), NumberIn(reach, UpTo, math.MaxUint64))
+	return furthest <= c.newest && !mayHaveGoneBack, nil
 }
 
 // holdBack has another series, if there is one, take no changes that are older than this import. It returns the fate of that series' key, which is the same.

@@ -29,9 +29,8 @@ import (
 type bookmark struct{ key, text string }
 
 const (
-	afterRestore = " after restore "
-	orExport     = " or "
-	fromExport   = " from "
+	orExport   = " or "
+	fromExport = " from "
 
 	// mostIDs bounds those of one bookmark.
 	mostIDs = 8
@@ -47,7 +46,7 @@ func (g *Gateway) bookmarkText(id string, newest uint64) string {
 		id += fmt.Sprint(gateway.UpTo, newest)
 	}
 	if n := restores(g.charter()); n > 0 {
-		id += fmt.Sprint(afterRestore, n)
+		id += fmt.Sprint(gateway.AfterRestore, n)
 	}
 	return id + gateway.WithMarks
 }
@@ -73,7 +72,7 @@ func restores(c *charter.Charter) (n uint64) {
 
 // predatesARestore reports whether some of what the bookmark calls imported may be gone.
 func (b *bookmark) predatesARestore(c *charter.Charter) bool {
-	return b.text != "" && b.number(afterRestore, 0) < restores(c)
+	return b.text != "" && b.number(gateway.AfterRestore, 0) < restores(c)
 }
 
 func (b *bookmark) isFinished() bool { return !strings.HasPrefix(b.text, gateway.UnderWay) }
@@ -119,7 +118,10 @@ func bookmarkKey(o *export.Origin) string { return string(o.Prefix) + gateway.Bo
 
 // bookmark returns that of an export's series. Its text is empty if there is none.
 func (g *Gateway) bookmark(ctx context.Context, o *export.Origin) (*bookmark, error) {
-	key := bookmarkKey(o)
+	return g.bookmarkAt(ctx, bookmarkKey(o))
+}
+
+func (g *Gateway) bookmarkAt(ctx context.Context, key string) (*bookmark, error) {
 	get := fmt.Appendf(nil, `{"then": [{"get_base64": %q}]}`, base64.StdEncoding.EncodeToString([]byte(key))) // nginx takes no zero byte in a path
 	answer, err := g.call(ctx, g.Patience, gateway.TxnPath, get)
 	if err != nil {
@@ -146,4 +148,16 @@ func (s *spool) move(ctx context.Context, b *bookmark, text string) error {
 	}
 	b.text = text
 	return nil
+}
+
+// noteReach comes before a full import's writes, so that no older series with a shorter prefix takes them over. See [gateway.ReachKey].
+func (s *spool) noteReach(ctx context.Context) error {
+	if len(s.origin.Prefix) == 0 || s.hasIndices {
+		return nil
+	}
+	reach, err := s.bookmarkAt(ctx, string(gateway.ReachKey([]byte(bookmarkKey(&s.origin)))))
+	if err != nil || reach.text != "" && reach.newest() >= s.newest {
+		return err
+	}
+	return s.move(ctx, reach, fmt.Sprint("a full export", gateway.UpTo, s.newest))
 }

@@ -104,11 +104,14 @@ func (s *spool) fill(in *bufio.Reader, trusted *charter.Charter, done *Imported)
 
 // create imports a full export, and lets a series go on from it unless that would take the series back.
 func (s *spool) create(ctx context.Context, origin *export.Origin, done *Imported) error {
-	if err := s.send(ctx, nil, done); err != nil {
+	if origin.ID == "" || !s.charter().May(s.client, charter.Write, origin.Prefix) || !s.charter().May(s.client, charter.Read, origin.Prefix) {
+		return s.send(ctx, nil, done)
+	}
+	if err := s.noteReach(ctx); err != nil {
 		return err
 	}
-	if origin.ID == "" || !s.charter().May(s.client, charter.Write, origin.Prefix) || !s.charter().May(s.client, charter.Read, origin.Prefix) {
-		return nil
+	if err := s.send(ctx, nil, done); err != nil {
+		return err
 	}
 	at, err := s.bookmark(ctx, origin)
 	if err != nil {

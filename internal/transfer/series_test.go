@@ -395,3 +395,21 @@ func TestASeriesWhoseFullImportAnOlderProgramLeftIsRefused(t *testing.T) {
 	to.refuses(string(must(os.ReadFile(paths[1]))), "older program")
 	to.has("a/y", "1")
 }
+
+// L3540. The newest import leaves the trial's bookmark where it was: it has a conflict, or is of a third prefix.
+func TestAMoveTakesNothingOverFromANewerImport(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, 1), start(t, 1, only("c1", ""))
+	for root, newest := range map[string]string{"0/": "0/a/b/", "1/": "1/a/"} {
+		key, other := root+"a/b/k", root+"a/b/x"
+		from.write(from.c1, records{other: "1", "1/a/b/k": "0"})
+		trial, move := from.series(root+"a/b/", records{}), from.series(root, records{}, records{key: "100", other: "2"})
+		for _, path := range []string{trial[0], move[0], from.series(newest, records{key: "0"})[0]} {
+			must(to.load(path))
+		}
+		if done := must(to.load(move[1])); !slices.Contains(done.Examples, key) {
+			t.Errorf("the newer import's key is not reported: %+v", done)
+		}
+		to.has(key, "0")
+	}
+}

@@ -148,6 +148,7 @@ func (s *spool) load(ctx context.Context, batch []byte, while *bookmark) ([]gate
 	}
 	query := url.Values{"replace": {fmt.Sprint(while != nil)}, "series": {s.origin.Union + string(s.origin.Prefix)}, "bookmark": {bookmarkKey(&s.origin)}}
 	if while != nil {
+		query.Set("bookmark", while.key)
 		query.Set("holds", while.text)
 	}
 	if !s.hasIndices {
