@@ -161,6 +161,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [small-asks.md](small-asks.md): the work that no firm's share covered, and how it is bounded now. *Partly superseded.*
 - [what-an-auditor-trusts.md](what-an-auditor-trusts.md): what left the auditor's packages, and why the product is no shorter.
 - [no-fix-arguments.md](no-fix-arguments.md): which arguments that no fix is possible stood a review, and which did not.
+- [four-tests-that-were-eased.md](four-tests-that-were-eased.md): what was restored of K33, K39, K42 and K43, and why the rest cannot be.
 - [documents-that-disagreed.md](documents-that-disagreed.md): how each of fifteen disagreements was settled.
 
 ## Bugs

@@ -1,6 +1,6 @@
 # A1542: six more false states convicted the server that filled from them
 
-> **Current.** Fixed. That the list is whole is tested and not proven, as the threat model says.
+> **Current.** Each known case is fixed. The class is open: one attempt to close it failed.
 
 Two colluders beside a stand-in can get a receipt for any state root, and an honest server then fills from it. Its vouches are safe, since the reference makes them and judges them.
 Its claims and its answers to direct reads come from indexes and a cache, which agree with the reference only if the state is one that some ledger gives. [A1225](bug-a1225-claim-on-a-false-root.md) mended one such assumption.
@@ -21,5 +21,25 @@ No result and no format has changed: `IsUnsound` is not under the root of the re
 Whoever adds a short cut to a claim or an answer should add a case to `internal/store/framing_test.go`.
 
 **Later searches** found no more, after [K11](bug-k11-claim-on-an-invented-ledger.md) had made claims answer for all old versions: 9,000 tries of `TestNoStateFramesOrFailsTheServerThatFillsFromIt`, and 4,000 of `TestNoTangleOfVersionsFramesTheServerThatFillsFromIt`, which fails at once without the vetting.
+
+## Trying to close the class
+
+| One rule | Result |
+|---|---|
+| A copy that has ever filled makes no claim and gives no direct answer | Built. Nothing can then frame it, but its old revisions were never served again (`TestACopyThatHasFilledServesOldRevisionsOnceItHasVettedThem` failed). Every disk is replaced some day, and after two a shard has no listings or watches |
+| The verifier excuses whoever says that it has filled | Not built. Every liar would say so |
+| Fill only from a root that three full members have signed | Not built. P4 must hold against three rogues too, and a stand-in fills just when there are only two |
+| Judge each claim with the verifier's own code before signing it | Not built. That checks the lines which it has, and most cases were of a line that it lacked. The trie is in order of hashes, so to exclude those takes a pass over the whole shard |
+
+So we searched where the test had not. **That found a live case,** [A3502](bug-a3502-a-fetched-version-displaces-one-that-was-run.md), so more may exist.
+
+| Search | Tries | Convictions |
+|---|--:|--:|
+| `TestNoStateFramesOrFailsTheServerThatFillsFromIt`, as it was | 15,978 | 0 |
+| `TestNoFalseStateFramesAServerAmidAmendments`: also eras, all four rules, and larger states | 3,793 and 6,000 | 0 and 1 |
+| `TestNoFalseStateFramesAServerThatIsNearlyUpToDate`, before that fix | 6,000 | 4 |
+| The same after it | 80,000 | 0 |
+
+Give those two `-upheavals N`. Their default of twelve only keeps them working: with `noteBreach` taken out, a hundred tries of the first noticed nothing. No test is marked, since none that we can write fails.
 
 **Tests.** `TestARecordUnderAnotherKeyFramesNobody`, `TestARecordThatIsSaidToBeReplacedFramesNobody`, `TestAWaitingAddToAnotherKeyFramesNobody`, `TestALockThatAWriteIgnoresFramesNobody`, `TestALockThatOutlivesItsTransactionFramesNobody` and `TestARecordThatNamesAnotherKeysNextVersionFramesNobody`.

@@ -22,7 +22,7 @@ And it was held against the clock of a state only when a fill ended. Now both ra
 **How often it notices (K34).** With each fix taken out in turn, 4 of 2,500 tries met A1700, so a run of a hundred nearly always misses that. `TestTheFalseStatesThatOnceFramedAServerDoSoNoMore` pins three tries for each bug, and each was seen to fail without its fix.
 Draw them again if the steps change. K11's guards now also stop those for A1701 and A1702, which fail only without both. Their own tests fail without the first fix alone. The test now also tries rules 4, and one false fill after another: 5,500 tries under rules 1 and 6,000 under rules 4 framed nobody.
 
-**Not tried by the test.** The member's own use of the store, states of over a few dozen items, the trie's own nodes, and amendments and eras. A1701 and one case of A1702 were found by reading.
+**Not tried by the test.** The member's own use of the store, states of over a few dozen items, and the trie's own nodes. [A later search](bug-a1542-states-that-no-ledger-gives.md#trying-to-close-the-class) added amendments and eras. A1701 and one case of A1702 were found by reading.
 
 **Tests.** Also `TestARecordThatIsQueuedAsAMemoFramesNobody`, `TestAnOldVersionThatReplacesALaterWriteFramesNobody` and `TestAFalseFillThatIsGivenUpFramesNobody`.
 `TestAVersionThatIsDueToExpireDuringAFillFramesNobody` is for the one guard of A1542 that had none.
