@@ -203,3 +203,26 @@ func TestFreedKeysLeaveRoomForOtherTransactions(t *testing.T) {
 	b.Commit(b.txn(b.Put(other, "made")))
 	b.expectData(other, "made")
 }
+
+// L3543. The era of the first `recover` ends before it has an entry, and the second names a survivor.
+func TestVersionsLeapThoughARestoredEraHadNoEntry(t *testing.T) {
+	for _, isRestore := range []bool{true, false} {
+		b, key, want := newestBank(t), on(0, "account"), uint64(2)
+		b.Commit(b.txn(b.Put(key, "100")))
+		first := recovery(0, b.Now)
+		if base := b.Shards[0].Machine.Point(); isRestore {
+			first.Name, first.Seats, first.Base = "", []string{"s1", "s2", "s3"}, charter.FormatBase(base.Index, base.Hash)
+			want = reference.FirstCountIn(b.Charter.Version() + 2)
+		}
+		b.Amend(chartertest.Amended(b.Charter, first))
+		for later := range uint64(2) { // a third makes it leap no further
+			b.Amend(chartertest.Amended(b.Charter, recovery(0, b.Now)))
+			b.Shards[0].Era = b.Charter.Version()
+			b.Wait(time.Second)
+			b.Commit(b.txn(b.Put(key, "5")))
+			if got := must(b.Shards[0].Machine.Lookup([]byte(key))).Version; got != want+later {
+				t.Errorf("restored: %t; the version is %d, and should be %d", isRestore, got, want+later)
+			}
+		}
+	}
+}

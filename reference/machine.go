@@ -173,13 +173,24 @@ func (m *Machine) beginEra(era int) {
 		return
 	}
 	if recovery := m.terms.Recovery(m.shard, era); recovery != nil {
+		isRestored := m.passesRestore(era)
 		h.era, h.clock = era, max(h.clock, TimeOf(recovery.Time))
 		if m.terms.Rules() >= rulesEraTime {
-			if h.eraOpened = noTime; recovery.Survivor == 0 {
+			if h.eraOpened = noTime; isRestored {
 				h.restored = h.point.Index
 			}
 		}
 	}
+}
+
+// passesRestore reports whether a `recover` with a base lies between the ledger's era and a later one. An era that ends before its first entry has lost writes too.
+func (m *Machine) passesRestore(era int) bool {
+	for r := m.terms.Recovery(m.shard, era); r != nil && r.Era > m.header.era; r = m.terms.At(r.Era - 1).NewestRecovery(m.shard) {
+		if r.Survivor == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // Recovered returns the time before which the shard's era may have lost writes, or 0. The time of a `recover` is one machine's,

@@ -81,11 +81,18 @@ func TestVersionsOfAKeyThatARestoreHasKeptAreStillCompared(t *testing.T) {
 
 // W2743.
 func TestVersionsAreComparedInASuccessorThatHasLostNothing(t *testing.T) {
-	play(t, sim.Setting{Rules: charter.FourthRules}, func(s *scene) {
-		s.isBeyondPromise = true // the oracle excuses no loss of a predecessor's entries
-		left := map[charter.ID]*disk.Memory{b: s.Image(b), c: s.Image(c)}
-		s.found(s.successorAt(s.Charter(), s.successorsBase(left[b], left[c])), left)
-		s.put(alice, "new", "first")
-		s.expectBranch(putIfVersion("new", 1, "second", ""), session.Then)
-	})
+	play(t, sim.Setting{Rules: charter.FourthRules}, (*scene).compareAVersionInAWholeSuccessor)
+}
+
+// H3542.
+func TestVersionsAreComparedInAWholeSuccessorUnderEarlierRules(t *testing.T) {
+	play(t, sim.Setting{Rules: thirdRules}, (*scene).compareAVersionInAWholeSuccessor)
+}
+
+func (s *scene) compareAVersionInAWholeSuccessor() {
+	s.isBeyondPromise = true // the oracle excuses no loss of a predecessor's entries
+	left := map[charter.ID]*disk.Memory{b: s.Image(b), c: s.Image(c)}
+	s.found(s.successorAt(s.Charter(), s.successorsBase(left[b], left[c])), left)
+	s.put(alice, "new", "first")
+	s.expectBranch(putIfVersion("new", 1, "second", ""), session.Then)
 }
