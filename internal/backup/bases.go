@@ -86,6 +86,7 @@ type shardCopy struct {
 	served                 epoch.Certified
 	servedTail             ranking.Tail
 	isStranded, isUnopened bool
+	frozenStretches        []stretch
 	rewindsTo              uint64
 	// provenIn are the epochs of the proofs of receipt and beyond. They stand for served, which an older manifest lacks.
 	provenIn []epoch.Epoch
@@ -99,11 +100,13 @@ type stretch struct {
 
 func (c *shardCopy) open(checker *charter.Checker, s charter.Shard, remains member.Remains) (err error) {
 	ofReceipt, ofBeyond := s, s
-	c.isStranded, c.stretches = remains.Stranded && c.in.Kept, make([]stretch, len(remains.Stretches))
+	c.isStranded = remains.Stranded && c.in.Kept
 	c.isUnopened, c.rewindsTo = remains.Unopened && c.in.Kept, remains.RewindsTo
-	for i, encoded := range remains.Stretches {
-		err = cmp.Or(err, decode(encoded, c.stretches[i].read))
+	all := make([]stretch, len(remains.Stretches)+len(remains.FrozenStretches))
+	for i, encoded := range slices.Concat(remains.Stretches, remains.FrozenStretches) {
+		err = cmp.Or(err, decode(encoded, all[i].read))
 	}
+	c.stretches, c.frozenStretches = all[:len(remains.Stretches)], all[len(remains.Stretches):]
 	if err == nil && len(remains.Receipt) > 0 {
 		ofReceipt, c.receipt, err = c.openRank(checker, remains.Receipt)
 	}

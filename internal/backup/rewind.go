@@ -59,6 +59,9 @@ func orBeforeUnservedEra(union *charter.Charter, s charter.Shard, copies []*shar
 	for _, c := range copies {
 		if c.epoch.Number == r.Epoch {
 			earlier = append(earlier, c)
+		} else if c.served.Number == r.Epoch && c.receipt.Era < r.Era && c.served.Era >= union.Founding().Version() { // as it was before the era froze it
+			stretches := slices.Concat(c.stretches, c.frozenStretches)
+			earlier = append(earlier, &shardCopy{in: c.in, receipt: c.receipt, beyond: c.beyond, epoch: c.served, tail: c.servedTail, stretches: stretches})
 		} else if c.receipt.Era < r.Era { // an older epoch's tail may have been abandoned
 			earlier = append(earlier, &shardCopy{in: c.in, receipt: c.receipt})
 		}

@@ -22,6 +22,8 @@ type Remains struct {
 	// Stretches are the parts of its ledger that have no gap, in order. Each is the point before its first entry, and then a trail:
 	// the last point of it that is known to be final, and the digests of the entries after that.
 	Stretches [][]byte `json:"stretches,omitempty"`
+	// FrozenStretches take their place if a later era has frozen the copy. They count only if that never served.
+	FrozenStretches [][]byte `json:"frozen_stretches,omitempty"`
 	// RewindsTo is the lowest index from which it could supply the records and the ledger, or 0.
 	RewindsTo uint64 `json:"rewinds_to,omitempty"`
 	// Trails are those that the server keeps to its last few epochs, if it lacks the records itself. Each is a [frame.Trail].
@@ -32,7 +34,7 @@ type Remains struct {
 type Vouched struct {
 	Epoch []byte `json:"epoch,omitempty"` // the newest [epoch.Certified] that it knows
 	Tail  []byte `json:"tail,omitempty"`  // a [ranking.Tail] of that epoch, unless the disk is known to be old
-	// Served is the epoch of its newest receipt, if that is of the same era, and ServedTail its tail there.
+	// Served is the epoch of its newest receipt, if that is of the same era or the copy is frozen, and ServedTail its tail there.
 	Served     []byte `json:"served,omitempty"`
 	ServedTail []byte `json:"served_tail,omitempty"`
 	Stranded   bool   `json:"stranded,omitempty"` // it is a member's own disk, and lacks the base of Epoch
@@ -62,7 +64,8 @@ func Survey(owners []charter.ID, past Past, s charter.Shard, c *store.Copy, save
 		return slices.IndexFunc(e.Seats[:], func(p chain.Process) bool { return slices.Contains(owners, p.Server) && past.IsHeirOf(p.Incarnation) })
 	}
 	r.Unopened = seatIn(w.epoch) >= 0 && (w.isFrozen || c.Head().Index <= w.epoch.Base.Index)
-	if r.RewindsTo = rewindsTo(c); w.isFrozen || c.Diverged() {
+	isFrozenByRecover := w.epoch.Number > 0 && eraOf(c.Final()) < w.epoch.Era
+	if r.RewindsTo = rewindsTo(c); w.isFrozen && !isFrozenByRecover || c.Diverged() {
 		return r, nil
 	}
 	tailOf := func(e *epoch.Certified) (encoded []byte, isHeir bool) {
@@ -75,11 +78,13 @@ func Survey(owners []charter.ID, past Past, s charter.Shard, c *store.Copy, save
 		}
 		return encoded, true
 	}
-	var isMember bool
-	r.Tail, isMember = tailOf(w.epoch)
-	r.Stranded = isMember && c.Final().Index < w.epoch.Base.Index && !c.Has(w.epoch.Base)
+	if !w.isFrozen {
+		var isMember bool
+		r.Tail, isMember = tailOf(w.epoch)
+		r.Stranded = isMember && c.Final().Index < w.epoch.Base.Index && !c.Has(w.epoch.Base)
+	}
 	served, in := new(epoch.Final), wire.NewReader(c.Final().Proof)
-	if served.Read(in); in.Done() == nil && served.Epoch.Era == w.epoch.Era {
+	if served.Read(in); in.Done() == nil && (w.isFrozen || served.Epoch.Era == w.epoch.Era) {
 		r.Served = served.Epoch.Append(nil)
 		r.ServedTail, _ = tailOf(served.Epoch)
 	}
@@ -90,6 +95,9 @@ func Survey(owners []charter.ID, past Past, s charter.Shard, c *store.Copy, save
 		eachTrail(c, final, nil, func(digests []wire.Hash) {
 			r.Stretches = append(r.Stretches, wire.AppendHashes(final.Append(after.Append(nil)), digests))
 		})
+	}
+	if w.isFrozen {
+		r.FrozenStretches, r.Stretches = r.Stretches, nil
 	}
 	return r, nil
 }

@@ -90,3 +90,28 @@ func TestASuccessorWithTwoFrozenMembersRevivesNothing(t *testing.T) {
 		s.expectVersions("kept", 3, a, b)
 	})
 }
+
+// L3520: a member's own disk has frozen beside an era that is held back. With seeds 22 and 23 it is the leader's.
+func TestASuccessorKeepsTheTailOfADiskThatAnUnservedEraHasFrozen(t *testing.T) {
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		written, survivor := s.writeWithNoStoredReceipt(), ids{c, a}[s.seed/2%2]
+		own := s.Image(survivor)
+		s.wipe(a, b, c)
+		s.Wait(2 * second)
+		s.certifyLate([]charter.Change{s.emptying()}, func(ids) { s.Kill(servers[:6]...) })
+		s.StartOn(survivor, own)
+		s.Start(x, y, servers[5])
+		s.expectEraToAwait(survivor)
+
+		left := map[charter.ID]*disk.Memory{survivor: s.Image(survivor), x: s.Image(x)}
+		short := s.successorsBase(left[survivor], left[x])
+		if short.Point = s.storedCopy(survivor).Final().Point; short.Index >= written.Index {
+			s.Fatal("the write has a stored receipt")
+		}
+		if s.adopt(s.successorAt(s.Charter(), short), s.Image(survivor)).Lacking() == nil {
+			s.Error("the disk is adopted into a successor that lacks its tail")
+		}
+		s.succeedWith(left)
+		s.expect(bob, "k", "new")
+	}, 22, 23)
+}
