@@ -137,7 +137,14 @@ func TestCouncillorsAreNotRotatedPastOneThatIsAway(t *testing.T) {
 	}
 	sh.write("f1.json", sh.read("union.json"))
 	sh.ok("charter amend f1.json rotate-key k1 %s", sh.ok("keygen k5.key"))
-	sh.want(exitError, "charter propose f1.json --key c1.key --firm-key f1.key", "--accept-pause")
+	const propose = "charter propose f1.json --key c1.key --firm-key f1.key"
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		// The three count as away too, until they vote.
+		if _, _, stderr := sh.try(propose); !strings.Contains(stderr, "start the others") {
+			break
+		}
+	}
+	sh.want(exitError, propose, "--accept-pause")
 	sh.ok("charter amend f1.json rotate-key k2 %s", sh.ok("keygen k6.key"))
 	sh.ok("charter amend f1.json rotate-key k3 %s", sh.ok("keygen k7.key"))
 	sh.want(exitError, "charter propose f1.json --key c1.key --firm-key f1.key --accept-pause", "start the others")
