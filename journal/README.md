@@ -651,6 +651,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h3447-a-restore-outlasts-its-hour.md](bug-h3447-a-restore-outlasts-its-hour.md): the manual and `torn` took a restore to lapse a lease too soon.
 - [bug-h3448-go-programs-at-the-switch.md](bug-h3448-go-programs-at-the-switch.md): no upgrade step said to rebuild Go programs.
 - [bug-c3402-too-few-files.md](bug-c3402-too-few-files.md): a councillor started with so few files that idle connections ended it.
+- [bug-a3503-a-header-that-is-not-written-back.md](bug-a3503-a-header-that-is-not-written-back.md): an invented header made a restarted server differ from a replay.
 
 ## Superseded entries
 

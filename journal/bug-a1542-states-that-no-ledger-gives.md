@@ -31,15 +31,15 @@ Whoever adds a short cut to a claim or an answer should add a case to `internal/
 | Fill only from a root that three full members have signed | Not built. P4 must hold against three rogues too, and a stand-in fills just when there are only two |
 | Judge each claim with the verifier's own code before signing it | Not built. That checks the lines which it has, and most cases were of a line that it lacked. The trie is in order of hashes, so to exclude those takes a pass over the whole shard |
 
-So we searched where the test had not. **That found a live case,** [A3502](bug-a3502-a-fetched-version-displaces-one-that-was-run.md), so more may exist.
+So we searched where the test had not. **That found two live cases,** [A3502](bug-a3502-a-fetched-version-displaces-one-that-was-run.md) and [A3503](bug-a3503-a-header-that-is-not-written-back.md), of which the second is in a vouch, so more may exist.
 
 | Search | Tries | Convictions |
 |---|--:|--:|
 | `TestNoStateFramesOrFailsTheServerThatFillsFromIt`, as it was | 15,978 | 0 |
-| `TestNoFalseStateFramesAServerAmidAmendments`: also eras, all four rules, and larger states | 3,793 and 6,000 | 0 and 1 |
+| `TestNoFalseStateFramesAServerAmidAmendments`: also eras, all four rules, and larger states | 13,793 | 2 |
 | `TestNoFalseStateFramesAServerThatIsNearlyUpToDate`, before that fix | 6,000 | 4 |
 | The same after it | 80,000 | 0 |
 
-Give those two `-upheavals N`. Their default of twelve only keeps them working: with `noteBreach` taken out, a hundred tries of the first noticed nothing. No test is marked, since none that we can write fails.
+Give those two `-upheavals N`. Their default of twelve only keeps them working: with `noteBreach` taken out, a hundred tries of the first noticed nothing.
 
 **Tests.** `TestARecordUnderAnotherKeyFramesNobody`, `TestARecordThatIsSaidToBeReplacedFramesNobody`, `TestAWaitingAddToAnotherKeyFramesNobody`, `TestALockThatAWriteIgnoresFramesNobody`, `TestALockThatOutlivesItsTransactionFramesNobody` and `TestARecordThatNamesAnotherKeysNextVersionFramesNobody`.

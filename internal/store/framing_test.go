@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
@@ -551,5 +552,29 @@ func TestTwoTransactionsWithOneProposalEndAFill(t *testing.T) {
 	unfinished[1].Proposal = unfinished[0].Proposal
 	if p.fill(p.falsify(only())); p.honest.FillWant() != nil || !p.honest.Diverged() {
 		t.Fatal("the fill goes on")
+	}
+}
+
+// A3503. The header names a restore, but no time at which its era opened. The machine goes by that, and leaves it out of the next root.
+func TestAHeaderThatIsNotWrittenBackAsItWasReadFramesNobody(t *testing.T) {
+	knownbug.Open(t, "A3503", "its vouch is wrong")
+	p := newPlotUnder(t, charter.FourthRules)
+	p.put(p.key, "1")
+	final := p.falsify(func(state []trie.Item) []trie.Item {
+		return []trie.Item{{Key: state[0].Key, Value: slices.Concat(state[0].Value, []byte{0, 0, 0, 0, 0, 0, 2})}}
+	})
+	if p.fill(final); p.honest.Diverged() {
+		return // it has refused the state
+	}
+	p.goOn(final)
+	p.Wait(time.Minute)
+	p.settle()
+	p.honest.commit()
+	p.honest.crash()
+	p.pass()
+	p.put(p.key, "2")
+	p.honest.Append(p.shard.Find(p.final().Point), store.Note{})
+	if o := p.honest.Run(); !evidence.Agrees(new(p.shard.Vouch(o)), p.shard.Replay(p.since, o.Point)) {
+		t.Error("after a restart, its vouch is wrong")
 	}
 }
