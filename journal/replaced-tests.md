@@ -1438,3 +1438,5 @@ These had a minority write after all servers had restarted, which [cannot be tol
 **H462, by its author.** The tests of H2640 and H2820 need stale copies that cannot be proven. Their scene now drops the asks for testimonies. Their assertions are unchanged.
 
 **K19, by its author.** A test that a watching client asks for no remains went with [its rule](bug-k19-starved-unions-keep-changing.md). `offerToLateUnion` now takes its delay as an argument, and reports a failed call before a slow one. Its limits are the same.
+
+**A stand-in that filled, by its author.** `TestAStandInAndABackupTogetherKeepEveryWrite` once waited in vain for a stand-in. The disk had stalled as that was seated, so it fetched the records, as it should. `seatStandIn` now sets its scene once more in that case. No assertion has changed.

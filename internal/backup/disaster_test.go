@@ -224,8 +224,27 @@ func TestAShardWhoseServersAreAllGoneBeginsEmptyOnOthers(t *testing.T) {
 	s.expect("lost", false)
 }
 
+// seatStandIn replaces c by a server that lacks the records. That fetches them if the machine stalls as it is seated, and the scene is then set again.
 func (s *scene) seatStandIn() charter.ID {
 	s.wipe(s.c)
+	var h client.ShardStatus
+	s.Await(func(status client.Status) error {
+		if h = status.Shards[0]; !h.Serving || slices.Contains(h.Members[:], s.Charter.ServerCalled(s.c).ID) {
+			return errors.New("it is not replaced")
+		}
+		return nil
+	})
+	if len(h.StandIns) == 0 {
+		s.Start(s.c)
+		s.AwaitHome()
+		for _, id := range h.Members {
+			if name := s.Charter.Member(id).Name; name != s.a && name != s.b {
+				s.wipe(name)
+				s.Start(name)
+			}
+		}
+		s.wipe(s.c)
+	}
 	return s.awaitStandIn()
 }
 
