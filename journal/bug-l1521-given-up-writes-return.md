@@ -19,9 +19,9 @@ Taking the copy itself back would undo stored checkpoints, which the store never
 **A successor** is signed before any disk could be rewound. So a description now says how far back its disk can supply, and `charter succeed` proposes the earlier base (`internal/backup/rewind.go`).
 The copy is adopted with `--accept-frozen`, and supplies the others. If two home servers have such copies, the shard waits until one is discarded.
 
-That needs a disk which knows a certified epoch of the restore's era, as a frozen copy does. The charter does not say whether a `recover` was used.
+That needs a disk which [shows that the restore's era has served](bug-l3521-a-rewind-to-an-unserved-era.md). The charter does not say whether a `recover` was used.
 Going by the charter alone would lose acknowledged writes whenever the council died first (`TestASuccessorKeepsWhatAnUnusedRestoreWouldHaveGivenUp`).
-With only a backup from before the restore, both runs give the command the same files, so no fix can be whole. It could be narrowed if outsiders noted each restore's first epoch, which was not built.
+With only a backup from before the restore, both runs give the command the same files, so no fix can be whole. It could be narrowed if outsiders kept a receipt of each restore's era, which was not built.
 `TestASuccessorGoesBackWithinItsBackupsLedger` stays marked.
 
 **Tests.** `TestASuccessorRevivesNothingOnceADiskShowsTheRestore`, `TestASuccessorWithTwoFrozenMembersRevivesNothing`, `TestASecondRestoreGoesBackWithinItsBackupsLedger`, `TestASecondRestoreRevivesNothingThatItNeedNot` and `TestASecondRestoreKeepsWhatTheFirstKept`.

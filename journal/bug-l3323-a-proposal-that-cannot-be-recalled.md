@@ -15,7 +15,7 @@ We argued that no fix could be whole, since a block cannot be recalled. That is 
 **Fix.** Each member of the era's first epoch takes one more census. Until that is clear it neither vouches nor closes the epoch, also after a restart (`internal/member/opening.go`).
 While a member says so, a disk with more than the base outranks the era, frozen or not, and `charter disks` advises a second `recover` from it (`internal/ranking/unopened.go`).
 A member that hears of that one counts as lost. So it cannot void it, and no lease is waited out.
-If the council is lost meanwhile, `charter succeed` too begins from the better disk, once a member's disk shows that the era never served.
+If the council is lost meanwhile, `charter succeed` too begins from the better disk, unless some disk shows that the era has served.
 
 | Option | Why not |
 |---|---|

@@ -83,11 +83,11 @@ type shardCopy struct {
 	stretches []stretch
 	trails    []*frame.Trail
 
-	served                 epoch.Certified
-	servedTail             ranking.Tail
-	isStranded, isUnopened bool
-	frozenStretches        []stretch
-	rewindsTo              uint64
+	served          epoch.Certified
+	servedTail      ranking.Tail
+	isStranded      bool
+	frozenStretches []stretch
+	rewindsTo       uint64
 	// provenIn are the epochs of the proofs of receipt and beyond. They stand for served, which an older manifest lacks.
 	provenIn []epoch.Epoch
 }
@@ -101,7 +101,7 @@ type stretch struct {
 func (c *shardCopy) open(checker *charter.Checker, s charter.Shard, remains member.Remains) (err error) {
 	ofReceipt, ofBeyond := s, s
 	c.isStranded = remains.Stranded && c.in.Kept
-	c.isUnopened, c.rewindsTo = remains.Unopened && c.in.Kept, remains.RewindsTo
+	c.rewindsTo = remains.RewindsTo
 	all := make([]stretch, len(remains.Stretches)+len(remains.FrozenStretches))
 	for i, encoded := range slices.Concat(remains.Stretches, remains.FrozenStretches) {
 		err = cmp.Or(err, decode(encoded, all[i].read))

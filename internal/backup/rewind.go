@@ -29,30 +29,33 @@ func keptBase(union *charter.Charter, s charter.Shard, copies []*shardCopy, newe
 	return kept, kept.From != nil
 }
 
-// usedRestore returns the newest `recover` with a base whose era some copy shows to have begun, or nil.
+// usedRestore returns the newest `recover` with a base, if some copy shows that its era has served. Otherwise it returns nil.
 // The charter alone does not say: the firms may have signed it in vain, and then the writes beyond its base were never given up.
-func usedRestore(union *charter.Charter, s charter.Shard, copies []*shardCopy) (newest *charter.Recovery) {
+func usedRestore(union *charter.Charter, s charter.Shard, copies []*shardCopy) *charter.Recovery {
+	if restores := ranking.LossyRestores(union, s); len(restores) > 0 && hasServed(restores[0], copies) {
+		return restores[0]
+	}
+	return nil
+}
+
+// hasServed reports whether a copy has a receipt of a restore's era, or knows an epoch of it after the first. That one may have been held back.
+func hasServed(r *charter.Recovery, copies []*shardCopy) bool {
+	return slices.ContainsFunc(copies, func(c *shardCopy) bool {
+		hasReceipt := c.served.Era == r.Era || c.receipt.Era == r.Era && c.receipt.Index > r.BaseIndex || c.beyond.Era == r.Era
+		return hasReceipt || c.epoch.Era == r.Era && c.epoch.Number > r.Epoch+1
+	})
+}
+
+// orBeforeUnservedEra returns a base, unless the newest era is not shown to have served, and some copy has writes which it would have given up.
+func orBeforeUnservedEra(union *charter.Charter, s charter.Shard, copies []*shardCopy, base Base) Base {
+	var newest charter.Origin
 	for _, c := range copies {
-		r := union.Recovery(s, c.epoch.Era)
-		if r != nil && r.Survivor == 0 && (newest == nil || newest.Era < r.Era) && !hasNeverServed(r, copies) {
-			newest = r
+		if known := (charter.Origin{Era: c.epoch.Era, Epoch: c.epoch.Number}); known.Compare(newest) > 0 {
+			newest = known
 		}
 	}
-	return newest
-}
-
-// hasNeverServed reports whether a member's surviving disk shows that it has not opened a restore's first epoch, and no copy knows of a later one.
-func hasNeverServed(r *charter.Recovery, copies []*shardCopy) bool {
-	first := charter.Origin{Era: r.Era, Epoch: r.Epoch + 1}
-	since := func(c *shardCopy) int { return charter.Origin{Era: c.epoch.Era, Epoch: c.epoch.Number}.Compare(first) }
-	return slices.ContainsFunc(copies, func(c *shardCopy) bool { return c.isUnopened && since(c) == 0 }) &&
-		!slices.ContainsFunc(copies, func(c *shardCopy) bool { return since(c) > 0 || c.served.Era == r.Era })
-}
-
-// orBeforeUnservedEra returns a base, unless that is where such an era began, and some copy has writes which it would have given up.
-func orBeforeUnservedEra(union *charter.Charter, s charter.Shard, copies []*shardCopy, base Base) Base {
-	r := ranking.RestoreBefore(union, s, base.Origin.Era, base.Origin.Epoch)
-	if r == nil || !hasNeverServed(r, copies) {
+	r := ranking.RestoreBefore(union, s, newest.Era, newest.Epoch)
+	if r == nil || base.Era == r.Era && base.Index > r.BaseIndex || hasServed(r, copies) {
 		return base
 	}
 	var earlier []*shardCopy

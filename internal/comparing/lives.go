@@ -1,8 +1,10 @@
 package comparing
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -12,21 +14,30 @@ import (
 )
 
 // A key that a restore has lost whole counts from 1 again, and nothing tells it from a new one. So a caller's version may be of the lost life.
-// A judge reads such a key first, and refuses to say that the version is the same if the key was created since.
+// A judge reads such a key first, and refuses to say that the version is the same if the key was put since, and has not leapt.
+// A transaction that the backup has as prepared even creates its keys again at their old revision.
 
-// doubtsVersionsSince returns the time of the first restore that may have lost a key whose version a comparison could mistake, or 0.
+// doubtsVersionsSince returns the time of the first restore that may have lost a version which a comparison could mistake, or 0.
 func doubtsVersionsSince(union *charter.Charter, txn session.Txn, c session.Compare) (since reference.Time) {
 	asksIfSame := c.Target == reference.FieldVersion && (c.Relation == reference.Equal || c.Relation == reference.NotEqual)
 	if !asksIfSame || c.Number <= 0 || uint64(c.Number) >= reference.FirstCountIn(1) {
 		return 0
 	}
-	if isPinned(txn, c.Key, reference.FieldRevision) || isPinned(txn, c.Key, reference.FieldCreated) {
+	if isPinned(txn, c.Key, reference.FieldRevision) {
 		return 0
 	}
 	for _, r := range ranking.LossyRestores(union, union.ShardOf(c.Key)) {
-		since = reference.TimeOf(r.Time)
+		if at := reference.TimeOf(r.Time); !demandsCreationSince(txn, c.Key, at) {
+			since = at
+		}
 	}
 	return since
+}
+
+func demandsCreationSince(txn session.Txn, key []byte, at reference.Time) bool {
+	return slices.ContainsFunc(txn.If, func(c session.Compare) bool {
+		return c.Target == reference.FieldCreated && c.Relation == reference.Equal && bytes.Equal(c.Key, key) && c.Number >= int64(at)
+	})
 }
 
 // judgeVersions is for a transaction that needs a judge only for that. A copy from before the restore has gone without one, and its memo says so.
@@ -42,11 +53,11 @@ func (c Client) judgeVersions(txn session.Txn, deadline time.Time, done func(*se
 
 func (j *judge) mayBeAnotherLife(c session.Compare, found *session.Effect) bool {
 	since := doubtsVersionsSince(j.Charter(), j.txn, c)
-	return since != 0 && found.Version == uint64(c.Number) && found.Created >= uint64(since)
+	return since != 0 && found.Version == uint64(c.Number) && found.Revision >= uint64(since)
 }
 
 func (j *judge) refuseAnotherLife(key []byte) error {
-	why := fmt.Sprintf("%q was created after a restore, which may have lost an earlier key of that name with the same version: compare its revision too", key)
+	why := fmt.Sprintf("%q was created after a restore, which may have lost an earlier key of that name with the same version: compare its mod_revision too", key)
 	if j.hasOneMemo { // the read would have met it
 		return fmt.Errorf("%w: %s", session.ErrInvalid, why)
 	}

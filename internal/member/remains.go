@@ -38,7 +38,6 @@ type Vouched struct {
 	Served     []byte `json:"served,omitempty"`
 	ServedTail []byte `json:"served_tail,omitempty"`
 	Stranded   bool   `json:"stranded,omitempty"` // it is a member's own disk, and lacks the base of Epoch
-	Unopened   bool   `json:"unopened,omitempty"` // it is a member's own disk, and has vouched for nothing in Epoch
 }
 
 // MaxTrail bounds the digests of a trail. A stored receipt may be a segment of reads behind, and a window follows that.
@@ -63,7 +62,6 @@ func Survey(owners []charter.ID, past Past, s charter.Shard, c *store.Copy, save
 	seatIn := func(e *epoch.Certified) int {
 		return slices.IndexFunc(e.Seats[:], func(p chain.Process) bool { return slices.Contains(owners, p.Server) && past.IsHeirOf(p.Incarnation) })
 	}
-	r.Unopened = seatIn(w.epoch) >= 0 && (w.isFrozen || c.Head().Index <= w.epoch.Base.Index)
 	isFrozenByRecover := w.epoch.Number > 0 && eraOf(c.Final()) < w.epoch.Era
 	if r.RewindsTo = rewindsTo(c); w.isFrozen && !isFrozenByRecover || c.Diverged() {
 		return r, nil

@@ -96,3 +96,43 @@ func (s *scene) compareAVersionInAWholeSuccessor() {
 	s.put(alice, "new", "first")
 	s.expectBranch(putIfVersion("new", 1, "second", ""), session.Then)
 }
+
+// L3522: the backup has the key's creation only as prepared. It commits again at the same revision, and so the key does not leap.
+func TestNoGuardHoldsOnTheLostVersionOfAKeyThatIsCreatedAgain(t *testing.T) {
+	t.Parallel()
+	playOn(t, sim.Setting{Rules: charter.FourthRules, Shards: 2}, func(s *wideScene) {
+		s.isBeyondPromise = true // the oracle does not see these transactions
+		key, home := s.key(0, 0), s.Charter().Home(0)
+		s.passes = func(_ charter.ID, step *reference.Step) bool {
+			return step.Shard != 0 || step.Prepare && len(step.Receipts) == 0
+		}
+		var ended func() (*session.TxnResult, error)
+		for i := 0; !s.HasLocks(0); i++ { // the shard that prepares last decides at once
+			key = s.key(0, i)
+			ended = s.beginTxn(session.Txn{Then: []session.Action{{Kind: reference.Put, Key: []byte(key)}, {Kind: reference.Put, Key: []byte(s.key(1, i))}}})
+			s.Wait(5 * moment)
+		}
+		backup := s.backUp(home[1])
+		s.passes = func(charter.ID, *reference.Step) bool { return true }
+		if _, err := ended(); err != nil {
+			s.Fatal(err)
+		}
+		s.put(alice, key, "lost")
+		seen := s.must(alice, get(key))
+		s.wipe(home[:]...)
+		s.StartOn(home[1], backup)
+		s.recoverAsAdvised()
+		s.Wait(10 * second)
+		if s.put(alice, key, "unseen"); s.must(alice, get(key)).Created != seen.Created {
+			s.Fatal("the creation was not made again")
+		}
+		guard := putIfVersion(key, seen.Version, "blind", "")
+		for range 2 {
+			if r, err := s.compare(guard, 10, nil); !errors.Is(err, session.ErrInvalid) {
+				s.Errorf("a guard of %d comparisons gives %+v, %v", len(guard.If), r, err)
+			}
+			guard.If = append(guard.If, session.Compare{Key: []byte(key), Target: reference.FieldCreated, Number: int64(seen.Created)})
+		}
+		s.expect(bob, key, "unseen")
+	})
+}

@@ -105,6 +105,9 @@ func TestASuccessorKeepsTheTailOfADiskThatAnUnservedEraHasFrozen(t *testing.T) {
 
 		left := map[charter.ID]*disk.Memory{survivor: s.Image(survivor), x: s.Image(x)}
 		short := s.successorsBase(left[survivor], left[x])
+		if s.seed%2 == 1 { // L3521: no member of that era has its disk
+			delete(left, x)
+		}
 		if short.Point = s.storedCopy(survivor).Final().Point; short.Index >= written.Index {
 			s.Fatal("the write has a stored receipt")
 		}
@@ -113,5 +116,38 @@ func TestASuccessorKeepsTheTailOfADiskThatAnUnservedEraHasFrozen(t *testing.T) {
 		}
 		s.succeedWith(left)
 		s.expect(bob, "k", "new")
+	}, 22, 23)
+}
+
+// L3521: only backups show the era, which was held back. With seeds 22 and 23 it had served, and a second restore has brought the writes back.
+func TestASuccessorRewindsOnlyToAnEraThatHasServedAndStands(t *testing.T) {
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		older, newer := s.backUp(b), s.backUpAfter(5)
+		s.wipe(a, b, c)
+		s.StartOn(b, older)
+		changes := s.advice()
+		changes[0].Seats = []string{union.Called(b), union.Called(x), union.Called(y)}
+		left := map[charter.ID]*disk.Memory{}
+		if s.seed%4 < 2 {
+			s.certifyLate(changes, func(ids) { s.Kill(a, b, x, y) })
+			s.StartOn(c, newer)
+			s.Start(b, x, y)
+			s.expectEraToAwait(c)
+			left[b], left[c] = s.backUp(b), s.backUp(c)
+		} else {
+			s.amend(changes...)
+			s.awaitEra()
+			s.expectWhole()
+			again := s.recovery("")
+			again.Seats, again.Base = []string{union.Called(c), union.Called(x), union.Called(y)}, s.successorsBase(newer).Base()
+			s.StartOn(c, newer)
+			s.Wait(30 * second)
+			left[c] = s.backUp(c)
+			s.Kill(servers...)
+			again.Epoch = s.Epoch().Number
+			s.amend(again)
+		}
+		s.succeedWith(left)
+		s.expect(bob, "another", "given up")
 	}, 22, 23)
 }
