@@ -50,7 +50,7 @@ To let it go first would let any client do so for ever ([H3220](bug-h3220-overla
 
 **On full cores.** `mixed-firm-dies` broke row 63 in three seeds of three on three shared cores, and in one of one before the fix of [H3342](bug-h3342-payments-deadlock-with-readers.md).
 The transaction on every account was refused for 16 to 17 s. In the run that we looked into, plain calls took 0.1 s at the median, and payments went on at 1 to 2.4 s.
-In all three, nine or more transactions that read many accounts were made while the firm was dead. So we take it for this bug, and not for a lock that stays: an attempt must outwait holders that live as long as it does.
+In each of the three, over 50 ranges of accounts were answered while the firm was dead. So we take it for this bug, and not for a lock that stays: an attempt must outwait holders that live as long as it does.
 Giving a wide attempt 2 s in place of 1.5 broke the row all the same, in one run, and was not kept.
 
 **Tests.** `TestAWideTransactionIsMadeAmongBusyAccountsOnDistantMachines`, `TestRivalWideTransactionsAreAllMade`, `TestReservationsEndSoonAfterTheirClient`, `TestOnlyWhoMayHoldLocksElsewhereGivesWayToAReservation`

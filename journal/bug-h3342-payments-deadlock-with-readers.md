@@ -1,6 +1,6 @@
 # H3342: wide readers had payments refused
 
-> **Current.** Fixed. The fix of [H1502](bug-h1502-a-wide-transaction-starves.md) caused it, so 13fd760d does not have it.
+> **Current.** Fixed, but for very distant machines. The fix of [H1502](bug-h1502-a-wide-transaction-starves.md) caused it, so 13fd760d does not have it.
 
 **Found by** an independent, model-run test of that fix.
 
@@ -10,12 +10,12 @@
 A trace of every attempt showed stubborn ones ending at their deadlines. Such a payment holds one account and waits for another, which a reader holds that waits for the first. All who want either account wait with them.
 Every second attempt was also impatient, and nearly always in vain.
 
-**Fix.** Every transaction across shards now waits at all of them at once when taking them in turn has failed or would be slow, and so grows senior. The rules are unchanged.
+**Fix.** A transaction that has given way now waits at all its shards at once, and so grows senior. At first every retry did, which caused [H3545](bug-h3545-more-rivals-than-reservations.md). The rules are unchanged.
 It is stubborn only for one attempt after each six times that it has given way, since [a rogue can claim any age](bug-h3220-overlapping-locks.md).
 
 These are the writers' calls made and refused, on 12 simulated shards, in two seeds of 15 s:
 
-| Readers, writers, latency | Rules 3 | Before | Senior once it has given way | Stubborn after four | The fix |
+| Readers, writers, latency | Rules 3 | Before | The fix | Every retry, stubborn after four | Every retry |
 |---|---|---|---|---|---|
 | 12, 4 that pay, 50 ms | 108, 0 | 35, 4 | 73, 0 | 80, 0 | 74, 0 |
 | 12, 4 that pay, 100 ms | 60, 0 | 27, 4 | 25, 6 | 39, 0 | 39, 0 |
@@ -24,8 +24,8 @@ These are the writers' calls made and refused, on 12 simulated shards, in two se
 | 1, 41 that put two keys, 10 ms | 3,171, 10 | 359, 44 | 2,332, 0 | 3,285, 0 | 3,285, 0 |
 | 1, 121 that put two keys, 15 ms | 2,102, 150 | 277, 366 | 1,582, 69 | 1,577, 60 | 1,643, 23 |
 
-So one reader had been enough to take nine tenths from busy writers. On real processes the script now makes 55 payments of 55, and 204 reads of 205.
+So one reader had been enough to take nine tenths from busy writers. With every retry senior, the script made 55 payments of 55, and 204 reads of 205.
 
-**Cost.** Payments take turns with wide readers, which rules 3 often refused. A second retry locks all its shards together, as does a first on distant machines, and writes a reservation at each.
+**Cost.** Payments take turns with wide readers, which rules 3 often refused. One that has given way locks all its shards together, and writes a reservation at each.
 
-**Tests.** `TestWideReadersHaveNoDistantPaymentRefused`, `TestWideReadersDoNotStarvePayments`, `TestAWideReaderHasNoBusyWriterRefused`.
+**Tests.** `TestWideReadersHaveNoDistantPaymentRefused`, `TestWideReadersDoNotStarvePayments`, `TestAWideReaderHasNoBusyWriterRefused`. `TestWideReadersHaveNoVeryDistantPaymentRefused` is marked.

@@ -21,3 +21,5 @@ If that bookmark is unfinished, or the gateway lacks the right, the key is repor
 Revisions of the second design are not comparable, so its exports neither hold back nor take over.
 
 **Test.** `TestOlderChangesUndoNothingThatAnotherSeriesFoundTheSame`.
+
+**An independent, model-run test of this fix** found that no hold lasts if the other bookmark is missing, or from before a restore (L3544). Such a series now gets a bookmark that names no export, and has only the hold. `TestASeriesIsHeldBackThoughItHasNoBookmark` has the first case.

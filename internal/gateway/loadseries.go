@@ -22,6 +22,7 @@ import (
 // These are the parts of a bookmark that a gateway goes by. Package transfer has the whole format.
 const (
 	BookmarkInfix = export.Reserved + "bookmark " // in its key, between the prefix and the union
+	NotBegun      = "none"                        // in place of an export, until the series' full one has been imported
 	UnderWay      = "the unfinished "
 	UpTo          = " up to revision "
 	AfterRestore  = " after restore "
@@ -98,31 +99,42 @@ func (c *loading) mayTakeOver(bookmark []byte) (bool, *Problem) {
 		texts[i] = string(got.Value)
 	}
 	text, reach := texts[0], texts[1]
-	mayHaveGoneBack := NumberIn(text, AfterRestore, 0) != NumberIn(c.holds, AfterRestore, 0)
 	furthest := max(NumberIn(text, UpTo, math.MaxUint64), NumberIn(text, HeldTo, 0), NumberIn(reach, UpTo, math.MaxUint64))
-	return furthest <= c.newest && !mayHaveGoneBack, nil
+	return furthest <= c.newest && !c.isAcrossARestore(text), nil
+}
+
+func (c *loading) isAcrossARestore(text string) bool {
+	return NumberIn(text, AfterRestore, 0) != NumberIn(c.holds, AfterRestore, 0)
 }
 
 // holdBack has another series, if there is one, take no changes that are older than this import. It returns the fate of that series' key, which is the same.
 func (c *loading) holdBack(bookmark []byte) (Fate, *Problem) {
-	for bookmark != nil {
-		if !c.client.Charter().May(c.self.ID, charter.Read, bookmark) {
-			return Differs, nil
-		}
+	if bookmark == nil {
+		return Same, nil
+	}
+	may := func(right charter.Right) bool { return c.client.Charter().May(c.self.ID, right, bookmark) }
+	const mostTries = 4
+	for try := 0; try < mostTries && may(charter.Read); try++ {
 		other, problem := c.do(client.Op{Kind: client.Get, Key: bookmark})
 		if problem != nil {
 			return 0, problem
 		}
-		text := string(other.Value)
+		text, restores := string(other.Value), NumberIn(c.holds, AfterRestore, 0)
+		if !other.Found {
+			other.Revision = 0
+		}
+		if !other.Found || strings.Contains(text, WithMarks) && NumberIn(text, AfterRestore, 0) < restores {
+			text = fmt.Sprint(NotBegun, AfterRestore, restores, WithMarks)
+		}
 		switch {
-		case max(NumberIn(text, UpTo, math.MaxUint64), NumberIn(text, HeldTo, 0)) >= c.newest:
+		case NumberIn(text, HeldTo, 0) >= c.newest, NumberIn(text, UpTo, 0) >= c.newest:
 			return Same, nil
-		case strings.HasPrefix(text, UnderWay), Held(text, c.newest) == text, !c.client.Charter().May(c.self.ID, charter.Write, bookmark):
+		case strings.HasPrefix(text, UnderWay), Held(text, c.newest) == text, !may(charter.Write):
 			return Differs, nil
 		}
 		if _, problem := c.do(c.write(&Item{Key: bookmark, Value: []byte(Held(text, c.newest))}, other.Revision)); problem != nil {
 			return 0, problem
 		}
 	}
-	return Same, nil
+	return Differs, nil
 }

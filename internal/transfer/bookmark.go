@@ -75,6 +75,8 @@ func (b *bookmark) predatesARestore(c *charter.Charter) bool {
 	return b.text != "" && b.number(gateway.AfterRestore, 0) < restores(c)
 }
 
+func (b *bookmark) hasBegun() bool { return b.text != "" && b.id() != gateway.NotBegun }
+
 func (b *bookmark) isFinished() bool { return !strings.HasPrefix(b.text, gateway.UnderWay) }
 
 // finishedBy returns the text once the changes since an export are in. If other changes were begun, it stays unfinished.

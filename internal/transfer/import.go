@@ -124,9 +124,9 @@ func (s *spool) create(ctx context.Context, origin *export.Origin, done *Importe
 	switch {
 	case at.predatesMarks():
 		return nil
-	case at.text == "" && done.hasUnmarked: // an older program began this import, and was interrupted
+	case !at.hasBegun() && done.hasUnmarked: // an older program began this import, and was interrupted
 		text = strings.TrimSuffix(text, gateway.WithMarks)
-	case at.text == "" || at.predatesARestore(s.charter()):
+	case !at.hasBegun() || at.predatesARestore(s.charter()):
 	case done.Kept > 0: // the union may have the records of another export, and then goes on from that one
 		return nil
 	case !at.isFinished() || at.newest() > s.newest:
@@ -182,7 +182,7 @@ func (s *spool) mayReplace(origin *export.Origin, at *bookmark) error {
 		return fmt.Errorf("a newer export of another prefix has been imported over some of these keys, and this file could undo that: take a new signed export, since export %.16s", at.id())
 	case at.names(origin.ID) && !strings.HasPrefix(at.finishedBy(origin.Since), gateway.UnderWay), at.names(origin.Since) && at.isFinished():
 		return nil
-	case at.text == "":
+	case !at.hasBegun():
 		return fmt.Errorf("it continues export %.16s, which has not been imported here: import the full export first", origin.Since)
 	}
 	return fmt.Errorf("it continues export %s, but the last one here was %s: import them in order, and finish each", origin.Since, at.text)

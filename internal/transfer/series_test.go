@@ -413,3 +413,17 @@ func TestAMoveTakesNothingOverFromANewerImport(t *testing.T) {
 		to.has(key, "0")
 	}
 }
+
+// L3544. The first series has no bookmark, as if its import had been interrupted.
+func TestASeriesIsHeldBackThoughItHasNoBookmark(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, 1), start(t, 1, only("c1", ""))
+	all := from.series("", records{"a/x": "0"}, records{"a/x": "100"})
+	must(to.c1.Delete(labtest.Context(t), []byte(gateway.BookmarkInfix+must(to.load(all[0])).Export.Union)))
+	must(to.load(from.series("a/", records{"a/x": "0"})[0]))
+	must(to.load(all[0]))
+	to.refuses(string(must(os.ReadFile(all[1]))), "could undo")
+	from.write(from.c1, records{"a/x": "7"})
+	must(to.load(from.export(transfer.ExportOptions{Since: all[0]})))
+	to.has("a/x", "7")
+}

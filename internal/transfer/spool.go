@@ -150,6 +150,8 @@ func (s *spool) load(ctx context.Context, batch []byte, while *bookmark) ([]gate
 	if while != nil {
 		query.Set("bookmark", while.key)
 		query.Set("holds", while.text)
+	} else {
+		query.Set("holds", s.bookmarkText(s.origin.ID, s.newest)) // which counts the restores
 	}
 	if !s.hasIndices {
 		query.Set("newest", fmt.Sprint(s.newest))

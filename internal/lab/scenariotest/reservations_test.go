@@ -210,6 +210,37 @@ func TestAWideReaderHasNoBusyWriterRefused(t *testing.T) {
 	})
 }
 
+// What is left of H3342.
+func TestWideReadersHaveNoVeryDistantPaymentRefused(t *testing.T) {
+	knownbug.Open(t, "H3342", "payments are refused")
+	play(t, sim.Setting{Shards: 12, Rules: charter.FourthRules}, func(s *scene) { s.payAmongWideReaders(140 * time.Millisecond) }, 2, 3)
+}
+
+// H3545. Far more rivals wait than their firm has reservations, so they must take their shards in turn.
+func TestNarrowRivalsTakeTheirShardsInTurn(t *testing.T) {
+	t.Parallel()
+	playOn(t, sim.Setting{Shards: 2, Rules: charter.FourthRules}, func(s *wideScene) {
+		const rivals = 48
+		made, hasWaitedAtOnce := 0, false
+		s.passes = func(_ charter.ID, step *reference.Step) bool {
+			hasWaitedAtOnce = hasWaitedAtOnce || step.Txn != nil && step.Txn.AtOnce
+			return true
+		}
+		s.SetLatency(20 * time.Millisecond)
+		for i := range rivals {
+			txn := session.Txn{Then: []session.Action{{Kind: reference.Put, Key: []byte(s.key(0, i%8))}, {Kind: reference.Put, Key: []byte(s.key(1, i%8))}}}
+			s.Transact(alice, txn, 10*second, func(_ *session.TxnResult, err error) {
+				if err == nil {
+					made++
+				}
+			})
+		}
+		if s.await("all are made", 10*second, func() bool { return made == rivals }); hasWaitedAtOnce {
+			s.Error("one has waited at both shards at once")
+		}
+	})
+}
+
 // payAmongWideReaders has Bob keep four payments under way, each with a record, while Alice reads all accounts over and over. None may fail.
 func (s *scene) payAmongWideReaders(latency time.Duration) {
 	onAll := func(action session.Action) (t session.Txn) {
