@@ -463,6 +463,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l3140-a-predecessors-backups-left-out.md](bug-l3140-a-predecessors-backups-left-out.md): a second succession refused the backups from before the first.
 - [bug-l3143-versions-below-a-hole.md](bug-l3143-versions-below-a-hole.md): after a restore, refills dropped the histories that an older backup had brought.
 - [bug-l3144-a-retired-servers-backup.md](bug-l3144-a-retired-servers-backup.md): a retired server's backup was useless without its key.
+- [bug-h3523-a-voided-restore-refuses-guards.md](bug-h3523-a-voided-restore-refuses-guards.md): a restore that was voided still had guards on versions refused.
 - [bug-l3522-a-key-that-is-created-again.md](bug-l3522-a-key-that-is-created-again.md): a guard held on a lost version, if the backup had the key's creation as prepared.
 - [bug-l3521-a-rewind-to-an-unserved-era.md](bug-l3521-a-rewind-to-an-unserved-era.md): a successor went back to the base of a restore that had never served.
 - [bug-l3520-a-frozen-survivors-tail.md](bug-l3520-a-frozen-survivors-tail.md): a successor dropped the tail of a disk that an unserved era had frozen.

@@ -212,7 +212,7 @@ func (j *judge) choose(r *session.TxnResult) {
 	read, branch, unchanged := r.Effects, session.Then, make([]session.Compare, 0, len(j.txn.If))
 	for _, compare := range j.txn.If {
 		found := &read[j.indexOf(compare.Key)]
-		if j.mayBeAnotherLife(compare, found) {
+		if j.mayBeAnotherLife(compare, found, r) {
 			j.done(nil, j.refuseAnotherLife(compare.Key))
 			return
 		}

@@ -2,6 +2,7 @@ package comparing
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -51,8 +52,9 @@ func (c Client) judgeVersions(txn session.Txn, deadline time.Time, done func(*se
 	}).begin()
 }
 
-func (j *judge) mayBeAnotherLife(c session.Compare, found *session.Effect) bool {
-	since := doubtsVersionsSince(j.Charter(), j.txn, c)
+// mayBeAnotherLife heeds no restore after the era of the read, as that has not taken effect.
+func (j *judge) mayBeAnotherLife(c session.Compare, found *session.Effect, read *session.TxnResult) bool {
+	since := doubtsVersionsSince(cmp.Or(j.Charter().At(read.EraOf(c.Key)), j.Charter()), j.txn, c)
 	return since != 0 && found.Version == uint64(c.Number) && found.Revision >= uint64(since)
 }
 

@@ -166,6 +166,17 @@ func (r *TxnResult) UnguardedAdd() *reference.Action {
 	return &r.attempt.body.Actions[r.attempt.tally.Refusal().Action]
 }
 
+// EraOf returns the era in which a key's shard has voted, or else the newest that it could be in.
+func (r *TxnResult) EraOf(key []byte) int {
+	shard := r.charter.ShardOf(key)
+	for _, p := range r.attempt.votes {
+		if p.shard.id == shard {
+			return p.first.epoch.Era
+		}
+	}
+	return r.charter.Version()
+}
+
 // AnsweredAt returns the highest clock that a shard has shown meanwhile. For a repeat it can be far above the revision.
 func (r *TxnResult) AnsweredAt() uint64 { return uint64(r.attempt.clock) }
 
