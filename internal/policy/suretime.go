@@ -36,8 +36,8 @@ type attendance struct {
 	lacksMany  bool // more than the rogues' weight is not heard
 	mayBeSplit bool
 	lackedAt   time.Duration // when the unheard were last enough to serve
-	// The first server that is upgraded has nothing but clocks to go by, like the older builds around it.
-	isFirstUpgraded             bool
+	// A server that starts among older builds has nothing but clocks to go by, like them.
+	isAmongOlder                bool
 	latestSure, latestAnnounced offset
 	manyAreSure                 bool // more than the rogues' weight
 	isWitnessed                 bool // three firms' timekeepers are sure, and so would tell of this time after an outage, or are older
@@ -65,7 +65,7 @@ func (u *UnionClock) attend(now time.Duration) {
 			u.latestSure = max(u.latestSure, k.shows)
 		}
 	}
-	u.isFirstUpgraded = u.isNew && !u.wasSure && u.latestSure == unheard && u.areFirms(charter.Seats, isOlder)
+	u.isAmongOlder = !u.wasSure && u.latestSure == unheard && u.areFirms(charter.Seats, isOlder)
 	u.manyAreSure = u.weightOf(isSure) > u.rogues
 	u.isWitnessed = u.areFirms(charter.Seats, func(k timekeeper) bool { return isSure(k) || isOlder(k) })
 }
@@ -116,20 +116,21 @@ func (u *UnionClock) canBeSure(byClocks offset, now time.Duration) bool {
 	}
 	u.rankUsed(now)
 	mayBeLater := func(k timekeeper) bool { return k.shows == unheard || k.shows > limit }
+	drainers := u.heardDrainers(offsetOf(u.used, now), now, func(p *Peer) offset { return p.used })
 	assures := func(k timekeeper) bool {
-		return k.peer != nil && !mayBeLater(k) && (k.peer.isSure || !k.peer.keepsTime && u.isConfirmed && u.isFirstUpgraded)
+		return k.peer != nil && !mayBeLater(k) && (k.peer.isSure || !k.peer.keepsTime && u.isConfirmed && u.isAmongOlder)
 	}
 	isAboutToLeap := byClocks > u.agreed+offset(usualSkew)
 	// One that is sure of a later time may not yet have noticed who is gone. A rogue could claim that for ever.
 	mayStillServe := now-u.lackedAt < outlivedBy && u.latestSure > u.agreed+offset(reckonEvery)
 	isAssured := u.areFirms(2, assures) || u.areFirms(1, assures) && u.doubt <= ConfirmedWithin // a rogue's word is not enough against the clocks
-	return isAssured || !u.mayBeSplit && !isAboutToLeap && !mayStillServe && !u.areFirms(charter.Seats, mayBeLater)
+	return isAssured || !u.mayBeSplit && !isAboutToLeap && !mayStillServe && !u.areFirms(charter.Seats, mayBeLater, drainers...)
 }
 
 // areFirms reports whether so many firms each have a timekeeper of some kind.
-func (u *UnionClock) areFirms(count int, is func(timekeeper) bool) bool {
+func (u *UnionClock) areFirms(count int, is func(timekeeper) bool, others ...timekeeper) bool {
 	firms := make([]charter.Firm, 0, charter.Seats)
-	for _, k := range u.keepers {
+	for _, k := range append(slices.Clip(u.keepers), others...) {
 		if len(firms) < count && is(k) && !slices.Contains(firms, k.firm) {
 			firms = append(firms, k.firm)
 		}

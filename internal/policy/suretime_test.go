@@ -234,3 +234,49 @@ func (w *clockwork) write(before reference.Time) {
 		w.answered = max(w.answered, r.Agreed)
 	}
 }
+
+// W3560. One amendment replaces three servers of four. Two of the new ones start, one with a slow clock.
+func TestNewServersTakeTheTimeFromThoseThatDrain(t *testing.T) {
+	w := newClockwork(t, 8)
+	var changes []charter.Change
+	for i, s := range w.servers[:3] {
+		changes = append(changes, chartertest.AddServer(fmt.Sprint("new", i), w.union.FirmName(w.firmOf(s))), charter.Change{Kind: charter.DrainServer, Name: w.union.Member(s.id).Name})
+	}
+	w.union = chartertest.Amended(w.union, changes...)
+	for _, s := range w.servers {
+		s.clock.Follow(w.union, s.id, s.peers, w.timer(s))
+	}
+	w.run(time.Second)
+	for i, skew := range []time.Duration{-10 * time.Minute, 0} {
+		w.servers = append(w.servers, &ticker{id: w.union.Servers()[4+i], skew: skew})
+		w.start(w.servers[4+i])
+	}
+	w.run(25 * time.Second)
+	w.expectTrueTime()
+}
+
+// W3561. Three firms are down, and the only upgraded server restarts.
+func TestAServerThatRestartsAmongOlderOnesTakesTheirTime(t *testing.T) {
+	w := newClockwork(t, 0)
+	for i, s := range w.servers[1:] {
+		if s.isOlder = true; i < 3 {
+			s.peers = nil
+		}
+	}
+	w.servers[0].peers = nil
+	w.run(2 * time.Second)
+	w.start(w.servers[0])
+	w.run(2 * time.Second)
+	w.expectTrueTime()
+}
+
+func (w *clockwork) expectTrueTime() {
+	for _, s := range w.servers {
+		if !s.runsNewer() {
+			continue
+		}
+		if r := w.read(s); !r.IsSure || (w.wall(s).Sub(r.Agreed)-s.skew).Abs() > 10*time.Millisecond {
+			w.Errorf("server %d is behind by %v; it is sure: %v", s.id, w.wall(s).Sub(r.Agreed)-s.skew, r.IsSure)
+		}
+	}
+}

@@ -25,6 +25,9 @@ const (
 // One that is not heard counts as early, so no absence or cut can take the time ahead. suretime.go says when it is fit for writes.
 type UnionClock struct {
 	keepers      []timekeeper
+	drainers     []*charter.Member
+	self         charter.ID
+	peers        *Peers
 	half, rogues int // the weights of half of the firms, and of as many as may be rogues
 
 	announced, agreed offset
@@ -79,12 +82,15 @@ func (u *UnionClock) Resume(kept reference.Time, now time.Duration) {
 
 // Follow has a server watch the timekeepers of a charter.
 func (u *UnionClock) Follow(c *charter.Charter, self charter.ID, peers *Peers, now time.Duration) {
+	u.drainers, u.self, u.peers = nil, self, peers
 	var chosen []charter.ID
 	counts := map[charter.Firm]int{}
 	for _, id := range c.Servers() {
 		if m := c.Member(id); m.Standing == charter.Active && counts[m.Firm] < keepersEach {
 			counts[m.Firm]++
 			chosen = append(chosen, id)
+		} else if m.Standing == charter.Draining {
+			u.drainers = append(u.drainers, m)
 		} else if m.Standing == charter.Active && !u.wasSure && !u.isNew {
 			u.used = max(u.used, u.kept+reference.Time(outlivedBy))
 		}
@@ -138,14 +144,14 @@ func (u *UnionClock) reckon(wall offset, now time.Duration) {
 
 	u.rank(wall, now, func(p *Peer) offset { return offsetOf(p.Clock(now), now) })
 	byClocks, byTwoFirms, mostAreAt := u.reachedBy(u.half), u.reachedBy(firmWeight), u.reachedBy(u.heard()-u.half-1)
-	if u.mayBeSplit && !u.isFirstUpgraded {
+	if u.mayBeSplit && !u.isAmongOlder {
 		byClocks = min(byClocks, u.latestSure)
 	}
 	// A server that restarts among few others takes the time from one that is sure, as far as three firms' clocks make that likely.
 	byThreeFirms := min(u.reachedIn(charter.Seats)+offset(ConfirmedWithin), u.latestSure)
 
 	// What is announced comes back. So nothing is allowed here for a ping's lateness, or servers could drive each other on.
-	u.rank(u.announced, now, func(p *Peer) offset { return u.announcedBy(p, p.announced, now) })
+	u.rankWithDrainers(u.announced, now, func(p *Peer) offset { return u.announcedBy(p, p.announced, now) })
 	if u.isConfirmed || now < u.listensUntil || byThreeFirms > max(u.announced, u.reachedIn(2))+offset(shortOutage) {
 		byThreeFirms = unheard
 	}
@@ -157,7 +163,7 @@ func (u *UnionClock) reckon(wall offset, now time.Duration) {
 		u.announced, u.highest, u.reviewedAt = u.highest, borneOut, now
 	}
 
-	u.rank(u.announced, now, func(p *Peer) offset { return u.announcedBy(p, offsetOf(p.Time(now), now), now) })
+	u.rankWithDrainers(u.announced, now, func(p *Peer) offset { return u.announcedBy(p, offsetOf(p.Time(now), now), now) })
 	u.agree(min(u.announced, u.reachedBy(u.rogues)), now)
 	u.confirm(byClocks != unheard && mostAreAt <= u.agreed+offset(ConfirmedWithin), byTwoFirms)
 	if u.isConfirmed && !slices.ContainsFunc(u.keepers, func(k timekeeper) bool { return k.shows == unheard }) {
@@ -216,7 +222,34 @@ func (u *UnionClock) rank(own offset, now time.Duration, shows func(*Peer) offse
 			k.shows = shows(k.peer)
 		}
 	}
-	slices.SortFunc(u.keepers, func(a, b timekeeper) int { return cmp.Compare(b.shows, a.shows) })
+	slices.SortFunc(u.keepers, latestFirst)
+}
+
+func latestFirst(a, b timekeeper) int { return cmp.Compare(b.shows, a.shows) }
+
+// rankWithDrainers lets a draining server speak for its firm's timekeepers, which may be new and have yet to learn the time.
+func (u *UnionClock) rankWithDrainers(own offset, now time.Duration, shows func(*Peer) offset) {
+	u.rank(own, now, shows)
+	for _, d := range u.heardDrainers(own, now, shows) {
+		for i, k := range u.keepers {
+			if k.firm == d.firm {
+				u.keepers[i].shows = max(k.shows, d.shows)
+			}
+		}
+	}
+	slices.SortFunc(u.keepers, latestFirst)
+}
+
+// heardDrainers leaves out the silent, since one that has drained may stay down for good.
+func (u *UnionClock) heardDrainers(own offset, now time.Duration, shows func(*Peer) offset) (heard []timekeeper) {
+	for _, m := range u.drainers {
+		if m.ID == u.self {
+			heard = append(heard, timekeeper{firm: m.Firm, shows: own})
+		} else if p := u.peers.Find(m.ID); p != nil && p.showsTime(now) {
+			heard = append(heard, timekeeper{peer: p, firm: m.Firm, shows: shows(p)})
+		}
+	}
+	return heard
 }
 
 // reachedBy returns the highest offset that over some weight of the ranked timekeepers has reached.
