@@ -257,6 +257,10 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w3181-a-restore-while-revisions-are-ahead.md](bug-w3181-a-restore-while-revisions-are-ahead.md): a `recover` lapses by clocks, and not by revisions.
 - [bug-w3300-first-back-after-an-outage.md](bug-w3300-first-back-after-an-outage.md): a server orders writes only while it is sure of the time (and H3301)
 - [bug-w3400-a-leader-holds-its-clock-back.md](bug-w3400-a-leader-holds-its-clock-back.md): open: a rogue leader puts a payment before an earlier add
+- [bug-w3560-new-servers-take-the-time-back.md](bug-w3560-new-servers-take-the-time-back.md): draining servers hand on the time
+- [bug-w3561-a-restart-among-older-servers.md](bug-w3561-a-restart-among-older-servers.md): an unsure server backdated older leaders
+- [bug-h3562-status-hides-waiting-writes.md](bug-h3562-status-hides-waiting-writes.md): the status warns while writes wait for the time
+- [bug-h3563-writes-wait-out-an-outage-again.md](bug-h3563-writes-wait-out-an-outage-again.md): idle survivors claimed a time that they had not used
 - [bug-w3380-a-leader-that-stayed-up.md](bug-w3380-a-leader-that-stayed-up.md): a leader fell back to the time of its followers' crash
 - [bug-w2621-two-fast-clocks.md](bug-w2621-two-fast-clocks.md): two fast clocks put a shard's writes after later ones.
 - [bug-h2800-forwarded-call-forgotten.md](bug-h2800-forwarded-call-forgotten.md): a follower forgot the call that its leader ignored.

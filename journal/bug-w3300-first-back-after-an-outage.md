@@ -31,7 +31,7 @@ They see the same in both, and in the second any write is backdated. Promise 50 
 - A ping has up to ten more bytes.
 
 **Limits,** by reading. Rule 1 counts on one of a write's three members. If two are unheard, and the third has lost its disk, lies, drains or runs 13fd760d, only most clocks keep the order, as before.
-So they do for the first server that is upgraded.
+So they do for a server that starts among older ones.
 A leap in the second before a cut is noticed is [W2940](bug-w2940-servers-disagree-on-the-time.md).
 
 **Tests.** `TestNoOutageReordersWrites` stops and starts any servers with any clocks, among cuts, pauses and amendments, with 4, 6 and 8 firms. Before this fix 31 of 40 seeds reordered puts. With our first try 2 did,

@@ -55,6 +55,8 @@ type Status struct {
 	Councillors, Silent []charter.ID
 	// LacksRoom says that its disk is too full for a new seat.
 	LacksRoom bool `json:",omitempty"`
+	// AwaitsTime says that it has for some seconds taken no writes, as others may have given out later revisions.
+	AwaitsTime bool `json:",omitempty"`
 	// LeaseLeft is set once too few councillors have renewed its lease for a while. It is 0 if that has run out.
 	LeaseLeft *time.Duration `json:",omitempty"`
 

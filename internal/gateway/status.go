@@ -111,6 +111,7 @@ func (l *lookout) status(ctx context.Context) Status {
 	status.Warnings = append(status.Council.warnings(), handoverWarnings(c, polled)...)
 	status.Warnings = append(status.Warnings, diskWarnings(polled.Servers)...)
 	status.Warnings = append(status.Warnings, clockWarnings(polled.Servers)...)
+	status.Warnings = append(status.Warnings, timeWarnings(polled.Servers)...)
 	if ahead := polled.RevisionsAhead.Round(time.Minute); ahead > time.Minute {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("Revisions are %v ahead of the servers' clocks, and cannot go back. Disks keep ledgers and garbage that much longer: see that they have room.", ahead))
 	}
@@ -147,6 +148,19 @@ func diskWarnings(servers []client.ServerStatus) []string {
 		return nil
 	}
 	return []string{"Some disks are nearly full: " + strings.Join(full, ", ") + ". Those servers can replace no member that fails. Free some space."}
+}
+
+func timeWarnings(servers []client.ServerStatus) []string {
+	var waiting []string
+	for _, s := range servers {
+		if s.Reachable && s.AwaitsTime {
+			waiting = append(waiting, s.Name)
+		}
+	}
+	if waiting == nil {
+		return nil
+	}
+	return []string{"Writes wait on " + strings.Join(waiting, ", ") + ", since servers that those do not hear may have given out later revisions. Start the servers that are down, or evict them."}
 }
 
 // mostSkew is how far apart clocks may be without a warning.

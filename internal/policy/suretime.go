@@ -26,9 +26,10 @@ type TimeReport struct {
 	IsSure bool
 }
 
-// Use notes the time of an entry that the server takes. A rogue leader cannot make it claim more than it announces.
+// Use notes the time of an entry that the server makes or takes. A rogue leader cannot make it claim more than it announces.
 func (u *UnionClock) Use(t reference.Time, now time.Duration) {
-	u.used = max(u.used, min(t, u.announced.at(now)))
+	u.vouched = max(u.vouched, min(t, u.announced.at(now)))
+	u.used = max(u.used, u.vouched)
 }
 
 // An attendance is what follows from who is heard, and who of those is sure.
@@ -101,7 +102,7 @@ func (u *UnionClock) agree(to offset, now time.Duration) {
 		u.isBorneOut = fall <= usualSkew
 		return
 	case fall > usualSkew:
-		u.isSure = false
+		u.isSure, u.used = false, min(u.used, u.vouched+reference.Time(outlivedBy))
 	case fall > negligibleStep:
 		u.waitsUntil = max(u.waitsUntil, now+fall)
 	}

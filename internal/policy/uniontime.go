@@ -42,7 +42,8 @@ type UnionClock struct {
 	wasSure    bool // at any time since it started
 	isSure     bool
 	kept, used reference.Time
-	waitsUntil time.Duration // after a pause or a small fall
+	vouched    reference.Time // like used, but it stands still while too few are sure for a write without this server
+	waitsUntil time.Duration  // after a pause or a small fall
 
 	// What only this server announces is given up at each review, for the highest offset that was borne out since the one before.
 	highest    offset
@@ -126,7 +127,9 @@ func (u *UnionClock) Read(wall reference.Time, now time.Duration) Reading {
 		u.reckon(offsetOf(wall, now), now)
 	}
 	if u.isSure {
-		u.used = u.agreed.at(now)
+		if u.used = u.agreed.at(now); u.isWitnessed {
+			u.vouched = u.used
+		}
 	}
 	return Reading{
 		TimeReport: TimeReport{Announced: u.announced.at(now), Used: u.used, IsSure: u.isSure},
@@ -169,8 +172,9 @@ func (u *UnionClock) reckon(wall offset, now time.Duration) {
 	if u.isConfirmed && !slices.ContainsFunc(u.keepers, func(k timekeeper) bool { return k.shows == unheard }) {
 		u.listensUntil = 0
 	}
-	u.isSure = u.isSure || u.canBeSure(byClocks, now)
-	u.wasSure = u.wasSure || u.isSure
+	if !u.isSure && u.canBeSure(byClocks, now) {
+		u.isSure, u.wasSure, u.vouched = true, true, u.agreed.at(now)
+	}
 
 	if now/PingEvery != u.at/PingEvery {
 		copy(u.recent[1:], u.recent[:])

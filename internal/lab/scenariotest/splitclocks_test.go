@@ -190,6 +190,9 @@ func TestServersThatAreBackFirstBackdateNoWrite(t *testing.T) {
 				}
 				s.Start(first...)
 				s.expectWritesToWait(key)
+				if !slices.ContainsFunc(s.status().Servers, func(v session.ServerStatus) bool { return v.AwaitsTime }) { // H3562
+					s.Error("the status does not say that writes wait")
+				}
 				s.expect(bob, key, "old")
 				s.Start(servers...)
 				if later := s.put(alice, key, "later"); later < earlier {
@@ -199,6 +202,21 @@ func TestServersThatAreBackFirstBackdateNoWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// H3563. The time is ahead of all clocks. Two servers stay up through an outage, after which one firm stays down.
+func TestWritesDoNotWaitOutAnOutageAgain(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.isBeyondPromise = true // the oracle judges by the true time
+		s.runAhead(servers, time.Hour)
+		earlier := s.put(alice, "k", "old")
+		s.Kill(servers[2:]...)
+		s.Wait(45 * second)
+		s.Start(servers[2:6]...)
+		if later := s.put(alice, "k", "new"); later < earlier {
+			s.Error("the later put's revision is lower")
+		}
+	})
 }
 
 func (s *scene) expectWritesToWait(key string) {

@@ -1,0 +1,13 @@
+# H3563: writes waited as long again as an outage had lasted
+
+> **Current.** Fixed. It was not released.
+
+**Found by** an independent, model-run test of the fix to [W3300](bug-w3300-first-back-after-an-outage.md).
+
+**How it showed.** The time was ahead of all clocks. Six servers of eight were down for 75 s, and five returned. The first put was made 76 s later.
+
+**Cause.** The two that had stayed up claimed to have used all that time, though they had ordered nothing.
+
+**Fix.** While fewer than three firms are sure, only a server's own entries count once its time falls, with five seconds to spare. One that restarts still claims all that it had announced.
+
+**Test.** `TestWritesDoNotWaitOutAnOutageAgain`.
