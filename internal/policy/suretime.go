@@ -26,6 +26,9 @@ type TimeReport struct {
 	IsSure bool
 }
 
+// ToKeep returns the time that [UnionClock.Resume] must get after a restart.
+func (r TimeReport) ToKeep() reference.Time { return max(r.Announced, r.Used) }
+
 // Use notes the time of an entry that the server makes or takes. A rogue leader cannot make it claim more than it announces.
 func (u *UnionClock) Use(t reference.Time, now time.Duration) {
 	u.vouched = max(u.vouched, min(t, u.announced.at(now)))

@@ -180,6 +180,9 @@ func (w *clockwork) ping(from *ticker) {
 	var report *policy.TimeReport
 	if !from.isOlder {
 		report = new(w.read(from).TimeReport)
+		if w.now%time.Second < policy.PingEvery { // an idle shard's sync
+			from.kept = report.ToKeep()
+		}
 	}
 	for _, to := range w.servers {
 		if to != from && to.peers != nil && to.side == from.side {
@@ -226,7 +229,7 @@ func (w *clockwork) write(before reference.Time) {
 	}
 	for _, s := range trio {
 		s.clock.Use(r.Agreed, w.timer(s))
-		s.kept = w.read(s).Announced
+		s.kept = w.read(s).ToKeep()
 	}
 	if at := w.now + policy.SpreadsWithin; r.Agreed > r.Spread {
 		w.held[at], w.hasRaced = max(w.held[at], r.Agreed), w.hasRaced || w.lostAt > 0 && w.now-w.lostAt < time.Second
@@ -268,6 +271,25 @@ func TestAServerThatRestartsAmongOlderOnesTakesTheirTime(t *testing.T) {
 	w.start(w.servers[0])
 	w.run(2 * time.Second)
 	w.expectTrueTime()
+}
+
+// W3564. Three servers run on alone, and one then stays down. Another restarts while the rest wait out the time that it has used.
+func TestASecondRestartForgetsNoUsedTime(t *testing.T) {
+	w := newClockwork(t, 0)
+	for _, s := range w.servers[3:] {
+		s.peers, s.skew = nil, -time.Hour
+	}
+	w.run(time.Minute)
+	w.servers[0].peers = nil
+	for _, s := range w.servers[1:] {
+		w.start(s)
+	}
+	w.run(25 * time.Second)
+	w.start(w.servers[1])
+	before := w.answered
+	if w.run(70 * time.Second); w.answered == before {
+		t.Error("no write is made")
+	}
 }
 
 func (w *clockwork) expectTrueTime() {
