@@ -261,6 +261,9 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w3561-a-restart-among-older-servers.md](bug-w3561-a-restart-among-older-servers.md): an unsure server backdated older leaders
 - [bug-h3562-status-hides-waiting-writes.md](bug-h3562-status-hides-waiting-writes.md): the status warns while writes wait for the time
 - [bug-h3563-writes-wait-out-an-outage-again.md](bug-h3563-writes-wait-out-an-outage-again.md): idle survivors claimed a time that they had not used
+- [bug-w3564-a-second-restart-forgets.md](bug-w3564-a-second-restart-forgets.md): the disk must keep the used time
+- [bug-w3565-an-empty-disk-hides-an-outage.md](bug-w3565-an-empty-disk-hides-an-outage.md): open in part: an empty disk has no record of the time
+- [bug-w3566-an-upgrade-beside-three-dead-servers.md](bug-w3566-an-upgrade-beside-three-dead-servers.md): no upgraded server became sure
 - [bug-w3380-a-leader-that-stayed-up.md](bug-w3380-a-leader-that-stayed-up.md): a leader fell back to the time of its followers' crash
 - [bug-w2621-two-fast-clocks.md](bug-w2621-two-fast-clocks.md): two fast clocks put a shard's writes after later ones.
 - [bug-h2800-forwarded-call-forgotten.md](bug-h2800-forwarded-call-forgotten.md): a follower forgot the call that its leader ignored.

@@ -8,6 +8,6 @@
 
 **Cause.** The two that had stayed up claimed to have used all that time, though they had ordered nothing.
 
-**Fix.** While fewer than three firms are sure, only a server's own entries count once its time falls, with five seconds to spare. One that restarts still claims all that it had announced.
+**Fix.** While fewer than three firms are sure, only a server's own entries count once its time falls, with five seconds to spare. That alone failed on real processes, as a leader made one entry when the first peer returned. Now it gives none a time while a follower is silent and too few bear that out. One that restarts still claims all that it had announced.
 
 **Test.** `TestWritesDoNotWaitOutAnOutageAgain`.

@@ -25,7 +25,7 @@ They see the same in both, and in the second any write is backdated. Promise 50 
 **Cost.**
 
 - After founding, or once every server that runs has restarted with no sure one left, writes wait until all but two firms' timekeepers run: all but one, of four to six firms with a server each. Three dead machines of three firms are enough for that. Reads go on.
-- The log names them. To start one on an empty disk, or to drain or evict it, ends the wait. The caller's error speaks of overload.
+- The log names them. To start or evict one ends the wait, but an empty disk or an eviction leaves the order [to most clocks](bug-w3565-an-empty-disk-hides-an-outage.md). The caller's error speaks of overload.
 - Meanwhile, as with three firms down, the time follows no clock that is set right.
 - A shard with a member that is no timekeeper takes writes only while three firms' timekeepers are heard. A union that has such servers waits out five more seconds, unless the outage has.
 - A ping has up to ten more bytes.

@@ -32,6 +32,9 @@ func (l *leader) entryTime() reference.Time {
 	if l.m.opensEra() && l.m.mayLeapBy() > policy.ConfirmedWithin {
 		return 1
 	}
+	if now := l.m.srv.Now(); !l.m.srv.Time().IsBorneOut && (l.followers[0].IsSilent(now) || l.followers[1].IsSilent(now)) { // it may return with an earlier one
+		return 1
+	}
 	return max(1, l.m.shardTime())
 }
 

@@ -31,6 +31,9 @@ func (r TimeReport) ToKeep() reference.Time { return max(r.Announced, r.Used) }
 
 // Use notes the time of an entry that the server makes or takes. A rogue leader cannot make it claim more than it announces.
 func (u *UnionClock) Use(t reference.Time, now time.Duration) {
+	if u.isNew && !u.wasSure { // it goes on showing that it has no record
+		return
+	}
 	u.vouched = max(u.vouched, min(t, u.announced.at(now)))
 	u.used = max(u.used, u.vouched)
 }
@@ -69,7 +72,7 @@ func (u *UnionClock) attend(now time.Duration) {
 			u.latestSure = max(u.latestSure, k.shows)
 		}
 	}
-	u.isAmongOlder = !u.wasSure && u.latestSure == unheard && u.areFirms(charter.Seats, isOlder)
+	u.isAmongOlder = !u.wasSure && u.latestSure == unheard && u.areFirms(2, isOlder)
 	u.manyAreSure = u.weightOf(isSure) > u.rogues
 	u.isWitnessed = u.areFirms(charter.Seats, func(k timekeeper) bool { return isSure(k) || isOlder(k) })
 }
@@ -127,8 +130,13 @@ func (u *UnionClock) canBeSure(byClocks offset, now time.Duration) bool {
 	isAboutToLeap := byClocks > u.agreed+offset(usualSkew)
 	// One that is sure of a later time may not yet have noticed who is gone. A rogue could claim that for ever.
 	mayStillServe := now-u.lackedAt < outlivedBy && u.latestSure > u.agreed+offset(reckonEvery)
+	// An empty disk has no record. It counts only if the clocks show no outage that the kept times may have missed.
+	showsOutage := u.doubt > ConfirmedWithin && u.agreed > byClocks+offset(usualSkew)
+	mayHaveServed := func(k timekeeper) bool {
+		return mayBeLater(k) || showsOutage && (k.peer == nil || k.peer.keepsTime) && k.shows.at(now) < reference.Time(time.Hour)
+	}
 	isAssured := u.areFirms(2, assures) || u.areFirms(1, assures) && u.doubt <= ConfirmedWithin // a rogue's word is not enough against the clocks
-	return isAssured || !u.mayBeSplit && !isAboutToLeap && !mayStillServe && !u.areFirms(charter.Seats, mayBeLater, drainers...)
+	return isAssured || !u.mayBeSplit && !isAboutToLeap && !mayStillServe && !u.areFirms(charter.Seats, mayHaveServed, drainers...)
 }
 
 // areFirms reports whether so many firms each have a timekeeper of some kind.

@@ -292,6 +292,54 @@ func TestASecondRestartForgetsNoUsedTime(t *testing.T) {
 	}
 }
 
+// W3565.
+func TestAnEmptyDiskHidesNoOutageThatClocksShow(t *testing.T) { returnWithAnEmptyDisk(t, 2) }
+
+// W3565.
+func TestAnEmptyDiskHidesNoOutageBesideSlowClocks(t *testing.T) {
+	knownbug.Open(t, "W3565", "before an answered one")
+	returnWithAnEmptyDisk(t, 5)
+}
+
+// returnWithAnEmptyDisk has three servers run on alone. The others return with only one of them, which has lost its disk.
+func returnWithAnEmptyDisk(t *testing.T, slow int) {
+	w := newClockwork(t, 0)
+	for i, s := range w.servers[3:] {
+		if s.peers = nil; i < slow {
+			s.skew = -time.Hour
+		}
+	}
+	w.run(30 * time.Second)
+	w.servers[0].peers, w.servers[1].peers, w.servers[2].kept = nil, nil, 0
+	for _, s := range w.servers[2:] {
+		w.start(s)
+	}
+	w.run(20 * time.Second)
+	w.start(w.servers[0])
+	w.run(3 * time.Second)
+	w.expectTrueTime()
+}
+
+// W3566. Of four firms with two servers each, one firm and one more server are down. The others are upgraded in turn.
+func TestAnUpgradeBesideThreeDeadServersKeepsTheTime(t *testing.T) {
+	w := newClockwork(t, 0)
+	w.union, _ = chartertest.New(4, 8, 1, 1)
+	for i, s := range w.servers {
+		s.id, s.isOlder, s.kept = w.union.Servers()[i], true, 0
+		if w.start(s); w.firmOf(s) == 3 || i == 4 {
+			s.peers = nil
+		}
+	}
+	for _, s := range w.servers {
+		if s.peers != nil {
+			s.isOlder = false
+			w.start(s)
+			w.run(2 * time.Second)
+			w.expectTrueTime()
+		}
+	}
+}
+
 func (w *clockwork) expectTrueTime() {
 	for _, s := range w.servers {
 		if !s.runsNewer() {
