@@ -36,6 +36,6 @@ A leap in the second before a cut is noticed is [W2940](bug-w2940-servers-disagr
 
 **Tests.** `TestNoOutageReordersWrites` stops and starts any servers with any clocks, among cuts, pauses and amendments, with 4, 6 and 8 firms. Before this fix 31 of 40 seeds reordered puts. With our first try 2 did,
 as a leader went on ordering puts for a dead follower, which left its shard ahead. Now none of 200 does.
-`TestASureTimeIsNeverBeforeAnAnsweredOne` has only the clocks, with up to ten firms, drifting timers and older builds. It found that servers of both sides of a shifting cut passed for a whole union. Of 3,000 seeds, 5 now meet W2940.
+`TestASureTimeIsNeverBeforeAnAnsweredOne` has only the clocks, with up to ten firms, drifting timers and older builds. It found that servers of both sides of a shifting cut passed for a whole union. Of 3,000 seeds, a handful meet W2940, one of them by 20 ms as a cut heals, and one meets [H3460](bug-h3460-a-kept-leap-is-waited-out.md). Those are skipped.
 If it also lets most clocks be wrong beside older builds, 8 of 500 reorder writes.
 `TestServersThatAreBackFirstBackdateNoWrite` demands the refusal, as do `TestThreeServersMakeTransactionsThoughOneHasKeptNoTime` and `TestThreeServersWithDifferentTimesMakeTransactions`.
