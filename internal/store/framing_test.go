@@ -11,7 +11,6 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
@@ -555,9 +554,8 @@ func TestTwoTransactionsWithOneProposalEndAFill(t *testing.T) {
 	}
 }
 
-// A3503. The header names a restore, but no time at which its era opened. The machine goes by that, and leaves it out of the next root.
+// A3503. The header names a restore, but no time at which its era opened. A machine would go by that, and leave it out of the next root.
 func TestAHeaderThatIsNotWrittenBackAsItWasReadFramesNobody(t *testing.T) {
-	knownbug.Open(t, "A3503", "its vouch is wrong")
 	p := newPlotUnder(t, charter.FourthRules)
 	p.put(p.key, "1")
 	final := p.falsify(func(state []trie.Item) []trie.Item {
