@@ -14,7 +14,7 @@
 etcd's API demands 1 in the second (`TestANewKeyOnARestoredShardBeginsAtVersionOne`).
 
 **Fix.** On a shard with a lossy restore, a transaction that asks whether a version is the same reads its keys first, as one that compares values does (`internal/comparing/lives.go`).
-It is refused as invalid if the version matches, and the key was created since the first such restore. Keys that were kept, versions that have leapt, and guards that also compare a revision work as before.
+It is refused as invalid if the version matches or is compared with a bound, and the key was created since the first such restore. Keys that were kept, versions that have leapt, and guards that also compare a revision work as before.
 
 **Cost.** For good, a bare guard on the version of any newer key of that shard is refused, since each may have had a lost life. Other such guards take a further read. A `recover` that was never used counts too, [once a later one has been](bug-h3523-a-voided-restore-refuses-guards.md).
 

@@ -43,6 +43,11 @@ func TestNoGuardHoldsOnTheVersionOfAKeyThatARestoreHasLostWhole(t *testing.T) {
 					s.Error("the guard gives", err)
 				}
 			}
+			bounded := putIfVersion("new", 2, "blind", "")
+			bounded.If[0].Relation = reference.Less
+			if _, err := s.compare(bounded, 10, nil); !errors.Is(err, session.ErrInvalid) {
+				s.Error("an upper bound gives", err)
+			}
 			s.expect(bob, "new", "unseen")
 		}
 		s.expectBranch(putIfVersion("new", 2, "blind", ""), session.Else)
