@@ -290,7 +290,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h3541-freed-keys-fill-a-shard.md](bug-h3541-freed-keys-fill-a-shard.md): freed keys used up a healthy shard's locks.
 - [bug-l3540-a-takeover-undid-a-newer-import.md](bug-l3540-a-takeover-undid-a-newer-import.md): older changes took over what a newer trial had imported.
 - [bug-l3543-an-era-with-no-entry.md](bug-l3543-an-era-with-no-entry.md): no version leapt if a restored era had no entry.
-- [bug-h3542-versions-refused-in-a-whole-successor.md](bug-h3542-versions-refused-in-a-whole-successor.md): a successor that had lost nothing refused to compare versions.
+- [bug-h3542-versions-refused-in-a-whole-successor.md](bug-h3542-versions-refused-in-a-whole-successor.md): open: a successor that has lost nothing refuses to compare versions.
 - [bug-h3545-more-rivals-than-reservations.md](bug-h3545-more-rivals-than-reservations.md): rivals that outnumbered their firm's reservations were refused.
 - [deals.md](deals.md): how the simulator and the check from outside judge every kind of transaction.
 - [bug-l3362-an-old-gateways-chain.md](bug-l3362-an-old-gateways-chain.md): an old gateway's Txn with a read at a revision applied twice under rules 4.

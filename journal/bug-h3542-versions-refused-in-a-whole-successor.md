@@ -1,6 +1,6 @@
 # H3542: a successor that had lost nothing refused to compare versions
 
-> **Current.** Fixed.
+> **Current.** Open, if the successor was founded before rules 4.
 
 **Found by** an independent, model-run test of the fix of [L3427](bug-l3427-a-guard-from-before-the-restore.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** The client took every succession for a restore.
 
-**Fix.** It goes by `ranking.LossyRestores`, as its other check of versions does.
+**Tried.** It went by `ranking.LossyRestores`, as its other check of versions does. But a successor from old snapshots of disks can pass for whole, and a guard on a lost version then overwrote a write (L3546). That is worse, so the fix was undone.
 
-**Test.** `TestVersionsAreComparedInAWholeSuccessorUnderEarlierRules`.
+**Test.** `TestVersionsAreComparedInAWholeSuccessorUnderEarlierRules` is marked.

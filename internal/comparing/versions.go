@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -41,5 +40,10 @@ func refuseVersion(txn session.Txn, why string) error {
 }
 
 func repeatsVersions(union *charter.Charter, shard charter.Shard) bool {
-	return slices.ContainsFunc(ranking.LossyRestores(union, shard), func(r *charter.Recovery) bool { return union.At(r.Era).Rules() < charter.FourthRules })
+	for r := union.NewestRecovery(shard); r != nil; r = union.At(r.Era - 1).NewestRecovery(shard) {
+		if r.Survivor == 0 && union.At(r.Era).Rules() < charter.FourthRules {
+			return true
+		}
+	}
+	return false
 }

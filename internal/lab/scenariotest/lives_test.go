@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -91,6 +92,7 @@ func TestVersionsAreComparedInASuccessorThatHasLostNothing(t *testing.T) {
 
 // H3542.
 func TestVersionsAreComparedInAWholeSuccessorUnderEarlierRules(t *testing.T) {
+	knownbug.Open(t, "H3542", "was restored before rules 4")
 	play(t, sim.Setting{Rules: thirdRules}, (*scene).compareAVersionInAWholeSuccessor)
 }
 
