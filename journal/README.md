@@ -292,6 +292,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l3543-an-era-with-no-entry.md](bug-l3543-an-era-with-no-entry.md): no version leapt if a restored era had no entry.
 - [bug-h3542-versions-refused-in-a-whole-successor.md](bug-h3542-versions-refused-in-a-whole-successor.md): open: a successor that has lost nothing refuses to compare versions.
 - [bug-h3545-more-rivals-than-reservations.md](bug-h3545-more-rivals-than-reservations.md): rivals that outnumbered their firm's reservations were refused.
+- [bug-l3546-old-snapshots-pass-for-whole.md](bug-l3546-old-snapshots-pass-for-whole.md): open: a guard on a lost version holds in a successor from old snapshots.
 - [deals.md](deals.md): how the simulator and the check from outside judge every kind of transaction.
 - [bug-l3362-an-old-gateways-chain.md](bug-l3362-an-old-gateways-chain.md): an old gateway's Txn with a read at a revision applied twice under rules 4.
 - [bug-w2702-repeats-that-read-the-past.md](bug-w2702-repeats-that-read-the-past.md): repeats of an etcd Txn that reads at a revision were answered wrongly.

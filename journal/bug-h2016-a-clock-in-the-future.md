@@ -1,6 +1,6 @@
 # H2016: one shard's clock in the future stops transactions
 
-> **Current.** Fixed. So is H3004, in which the fast clocks were most of the timekeepers.
+> **Current.** Fixed, but for the second after a leap: `TestAPaymentJustAfterALeapIsMade` is marked. H3004, in which the fast clocks were most of the timekeepers, is fixed.
 
 **Found by** an independent, model-run test of other stores' public reports.
 

@@ -1,6 +1,6 @@
 # H462: a merely stale copy froze if it had missed two recoveries
 
-> **Current.** Fixed.
+> **Current.** Fixed for up to eight recoveries. `TestACopyThatHasMissedTenRecoversCatchesUp` is marked.
 
 **Found by** the project's own scenarios and simulator.
 

@@ -1,6 +1,6 @@
 # L3323: an era began beside a better disk, if the council had its proposal already
 
-> **Current.** Fixed, at the second attempt.
+> **Current.** Fixed, at the second attempt, but for a stand-in that starts as the decision comes. `TestNoLateEraBeginsBesideAStandInsLedger` is marked.
 
 **Found by** an independent, model-run test of the fixes to restores, at 8cab768e.
 

@@ -21,6 +21,7 @@ Our wrong guess was that some rule about clocks could tell that a time is late e
 
 **Why H3301 is necessary.** Three servers restart with the time T on their disks, and their clocks show T + 60 s. Either all were down for 60 s, or for 100 s, in which three others served, and these clocks are 40 s slow.
 They see the same in both, and in the second any write is backdated. Promise 50 allows any clocks, so they must refuse in the first too.
+That [does not cover](no-fix-arguments.md#a-second-review) servers that had no seat.
 
 **Cost.**
 

@@ -33,3 +33,13 @@ Verdicts that name a test were run in the simulator or a unit test, and not on r
 | K7, K17 | The design proves rogues, and does not mask them. Three signatures on each listing would mask two, but not beside a stand-in |
 | K24, K25 | They follow from three signatures and a Byzantine council. K24 is a choice of the design, and not a necessity |
 | L623, W165 | The request is the same as one that is meant |
+
+## A second review
+
+Another independent, model-run review read the reasons that the threat model gained after 965a946a. It built no mend.
+
+- **H3301 is wider than its reason.** Absent servers may have given out later revisions only if they were a shard's three members, and the council's epochs show who was. Yet writes wait for three that have never had a seat (`TestWritesDoNotWaitForServersThatHadNoSeat`, marked). With two down the put is made. The threat model now has only the narrow case.
+- **A lie behind 16,384 versions** goes unproven because proofs have a greatest size. That is a choice of the design, and not a necessity. The lie is not believed. This is by reading.
+- A colluders' listing, repeated locks and a resumed machine are in the README too, with marked tests. A false account of a disk is now only there, as L61.
+
+It found nothing against the other reasons, by reading.

@@ -1440,3 +1440,39 @@ These had a minority write after all servers had restarted, which [cannot be tol
 **K19, by its author.** A test that a watching client asks for no remains went with [its rule](bug-k19-starved-unions-keep-changing.md). `offerToLateUnion` now takes its delay as an argument, and reports a failed call before a slow one. Its limits are the same.
 
 **A stand-in that filled, by its author.** `TestAStandInAndABackupTogetherKeepEveryWrite` once waited in vain for a stand-in. The disk had stalled as that was seated, so it fetched the records, as it should. `seatStandIn` now sets its scene once more in that case. No assertion has changed.
+
+## Verdicts on the changes after 965a946a
+
+These are those of an independent, model-run review. It read the diff of the tests, the lab and CI. Where it names a new test, it ran that in the simulator, and not on real processes.
+
+**Weaker, and put back.** `TestAChainsOutcomeIsFoundForADayUnderEarlierRules` now erases rows from the servers' disks, so no test had that repeat on unchanged ones. The old form fails: the repeat times out as "unknown", and its error blames an overload.
+`TestAChainsRepeatHasNoOtherOutcomeAfterALeapUnderEarlierRules` has the old workload. It cannot demand the old error, which said that repeating is of no use.
+
+**They demand less, with cause.**
+
+- `TestServersThatAreBackFirstBackdateNoWrite` and the two of three servers demanded service, and now demand a refusal. The first needs that. The other two have one shard, all of whose members are back, so they fix a refusal that [is needless](no-fix-arguments.md#a-second-review). `TestWritesDoNotWaitForServersThatHadNoSeat` keeps the demand for service, marked.
+- L3000's takes "unknown" for an answer, and still demands one payment. The README says so.
+- H3303's is deleted. Its client's clock went back by only an hour, but it took 336 separate leaps, which nothing tells from two weeks. One leap has its test.
+- `seatStandIn` sets its scene a second time, before the disaster. A stand-in that always fills still fails it. One that only now and then fills with no need would mostly pass.
+
+**As strict for their case, but the bug had a rest.** Each is back in the README, with a marked test. No mend of these rests was tried.
+
+| Bug | What is left | Test | Control |
+|---|---|---|---|
+| L3323 | A stand-in starts as the decision comes, and the era serves without its write | `TestNoLateEraBeginsBesideAStandInsLedger` | It starts a second sooner |
+| L3546 | Under rules 4, a guard on a key that old snapshots lack overwrites a put that its caller never saw | `TestNoLostVersionHoldsInASuccessorFromOldSnapshots` | Rules 3 |
+| H2016 | A client that keeps paying during a leap hears "unknown" | `TestAPaymentJustAfterALeapIsMade` | It is idle meanwhile |
+| H462 | A stale copy freezes after ten recoveries | `TestACopyThatHasMissedTenRecoversCatchesUp` | Six |
+
+W2743's new test tried only "the version is 1", and "the version is below 2" still overwrote a put. That has since been mended, and the test has both.
+
+**As strict, or stricter.** All others:
+
+- The tests of H3342, H3343, H3361, H3364, H3368 and A3503 lost their marks and kept their demands. H3364's now checks each branch too.
+- `TestARepeatGetsItsOutcomeAfterItsRightsAreGone` demands another refusal, and reads one more key back.
+- `staleBackups` drops testimonies to reach its assertions. `TestTwoStaleBackupsBesideASurvivorNeedNoDiscarding` has the scene with them.
+- Two plants that CI skipped run again. `raise-clock` has a scene in place of random seeds, which no longer notice it.
+- The model's two searches lost a bound. CI still races every scenario, at idle priority.
+- `TestCouncillorsAreNotRotatedPastOneThatIsAway` only waits for its setup. `expectToPass`, `offerToLateUnion`, `queueFor` and `tryFalseState` keep their workloads and limits.
+- The test of asking for remains came and went with its rule.
+- H3542's is marked again, with the same demand, since its fix was undone.

@@ -93,6 +93,15 @@ func (s *scene) compare(txn session.Txn, tries int, first *session.Effect) (resu
 
 // W2209. The first copy only reads, and the second pays. A third comes once the memo of that read has lapsed.
 func TestAChainsOutcomeIsFoundForADayUnderEarlierRules(t *testing.T) {
+	repeatAChainAfterADay(t, (*scene).elapseTo, session.ErrStaysUnknown)
+}
+
+// W2209 and L3000. The day passes in a leap, of which the servers keep their notes.
+func TestAChainsRepeatHasNoOtherOutcomeAfterALeapUnderEarlierRules(t *testing.T) {
+	repeatAChainAfterADay(t, (*scene).leapTo, session.ErrUnknown)
+}
+
+func repeatAChainAfterADay(t *testing.T, passTo func(*scene, time.Duration), want error) {
 	t.Parallel()
 	bill := []byte("bill")
 	for name, otherwise := range map[string][]session.Action{
@@ -107,7 +116,7 @@ func TestAChainsOutcomeIsFoundForADayUnderEarlierRules(t *testing.T) {
 					Then: []session.Action{{Kind: reference.Put, Key: bill, Value: []byte("paid")}}, Else: otherwise,
 				}
 				payAfter := func(d time.Duration, tries int) (*session.TxnResult, error) {
-					s.elapseTo(d)
+					passTo(s, d)
 					s.forget(alice)
 					return s.compare(payment, tries, due)
 				}
@@ -122,7 +131,7 @@ func TestAChainsOutcomeIsFoundForADayUnderEarlierRules(t *testing.T) {
 					s.Fatalf("the second copy gives %+v, %v", r, err)
 				}
 				for range 2 {
-					if r, err := payAfter(24*time.Hour+20*time.Minute, 9); !errors.Is(err, session.ErrStaysUnknown) {
+					if r, err := payAfter(24*time.Hour+20*time.Minute, 9); !errors.Is(err, want) {
 						s.Errorf("the repeat gives %+v, %v", r, err)
 					}
 				}

@@ -1,0 +1,99 @@
+package scenariotest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+)
+
+// L3546.
+func TestNoLostVersionHoldsInASuccessorFromOldSnapshots(t *testing.T) {
+	knownbug.Open(t, "L3546", "has overwritten")
+	play(t, sim.Setting{Rules: charter.FourthRules}, (*scene).guardAKeyThatSnapshotsLack)
+}
+
+// L3546, where it is mended.
+func TestNoLostVersionHoldsInASuccessorUnderEarlierRules(t *testing.T) {
+	play(t, sim.Setting{Rules: thirdRules}, (*scene).guardAKeyThatSnapshotsLack)
+}
+
+func (s *scene) guardAKeyThatSnapshotsLack() {
+	s.isBeyondPromise = true // the oracle excuses no loss of a predecessor's entries
+	left := map[charter.ID]*disk.Memory{b: s.Image(b), c: s.Image(c)}
+	s.put(alice, "new", "lost")
+	s.found(s.successorAt(s.Charter(), s.successorsBase(left[b], left[c])), left)
+	s.put(alice, "new", "unseen")
+	if _, err := s.compare(putIfVersion("new", 1, "blind", ""), 10, nil); string(s.must(bob, get("new")).Value) != "unseen" {
+		s.Error("the guard has overwritten a write that its caller never saw, with the error", err)
+	}
+}
+
+// L3323. The first server has the records, and the stand-in has the ledger since. Had that started a second sooner, the era would wait.
+func TestNoLateEraBeginsBesideAStandInsLedger(t *testing.T) {
+	knownbug.Open(t, "L3323", "without the stand-in's write")
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		s.loseAllButAStandIn()
+		s.Start(c)
+		s.wipe(a, b)
+		s.certifyLate(s.advice(x)[:1], func(ids) { s.Start(x) })
+		if r, err := s.try(bob, get("k"), 20*second); err == nil && string(r.Value) != "new" {
+			s.Errorf("the era serves %q, without the stand-in's write", r.Value)
+		}
+	})
+}
+
+// H3301. The three have never had a seat, as the council's epochs show. So they have given out no revision.
+func TestWritesDoNotWaitForServersThatHadNoSeat(t *testing.T) {
+	knownbug.Open(t, "H3301", "the put fails")
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(servers[4:]...)
+		s.Wait(15 * second)
+		s.put(alice, "k", "before")
+		s.Kill(servers[:4]...)
+		s.Start(servers[:4]...)
+		if _, err := s.try(alice, put("k", "after"), 30*second); err != nil {
+			s.Error("the put fails:", err)
+		}
+	})
+}
+
+// H2016. The client has heard a shard's clock just before the leap.
+func TestAPaymentJustAfterALeapIsMade(t *testing.T) {
+	knownbug.Open(t, "H2016", "the payment fails")
+	playUnderRules(t, 2, func(s *wideScene) {
+		s.isBeyondPromise = true // the oracle judges by the true time
+		s.openAccounts("10", debtor, creditor)
+		for _, id := range servers {
+			s.SetClock(id, 8*time.Hour)
+		}
+		for range 8 {
+			s.Wait(second / 2)
+			if _, err := s.beginTxn(paymentOfOne)(); err != nil {
+				s.Fatal("the payment fails:", err)
+			}
+		}
+	})
+}
+
+// H462.
+func TestACopyThatHasMissedTenRecoversCatchesUp(t *testing.T) {
+	knownbug.Open(t, "H462", "is frozen")
+	play(t, sim.Setting{Retention: 2 * second}, func(s *scene) {
+		stale := s.backUp(a)
+		for range 10 {
+			s.Kill(servers...) // so that none holds the crashes against another
+			s.Start(servers...)
+			s.expectWhole()
+			s.surviveLossOf(a, b)
+		}
+		s.StartOn(a, stale)
+		if s.Wait(60 * second); slices.Contains(s.status().Shards[0].Frozen, a) {
+			s.Error("a copy that is merely stale is frozen")
+		}
+	})
+}
