@@ -53,5 +53,8 @@ The transaction on every account was refused for 16 to 17 s. In the run that we 
 In each of the three, over 50 ranges of accounts were answered while the firm was dead. So we take it for this bug, and not for a lock that stays: an attempt must outwait holders that live as long as it does.
 Giving a wide attempt 2 s in place of 1.5 broke the row all the same, in one run, and was not kept.
 
+**Beside a rogue gateway** the fix of H3342 seems to have made it worse. With it, `gateway-cheats` broke row 63 in two runs of four, after 12 and 19 s. Before, it did in one of four, after 10.2 s.
+We did not trace that. Payments can now be senior to the wide transaction, which may be why. The fix stays, since H3342 needs no fault.
+
 **Tests.** `TestAWideTransactionIsMadeAmongBusyAccountsOnDistantMachines`, `TestRivalWideTransactionsAreAllMade`, `TestReservationsEndSoonAfterTheirClient`, `TestOnlyWhoMayHoldLocksElsewhereGivesWayToAReservation`
 and `TestALeaderTurnsNoPatientTransactionBackOnceAReservationHasEnded`. `TestAWideTransactionIsMadeAmongBusyAccounts` stays marked.
