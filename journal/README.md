@@ -136,6 +136,7 @@ But two signatures of three are not final, and the patches for that never conver
 **Checking and measuring**
 
 - [bug-h3401-a-slanderer-holds-up-a-drain.md](bug-h3401-a-slanderer-holds-up-a-drain.md): open; a rogue at home keeps a draining server seated.
+- [bug-h3403-feigned-deafness-has-no-remedy.md](bug-h3403-feigned-deafness-has-no-remedy.md): status advised only mending a sound network.
 - [bug-k45-two-plants-go-unnoticed.md](bug-k45-two-plants-go-unnoticed.md): two planted bugs needed new scenes.
 - [levelling-off.md](levelling-off.md): memory and disks over 100 minutes of a steady load.
 - [what-rules-4-cost.md](what-rules-4-cost.md): a light load, before and after the fixes since 13fd760d.

@@ -132,6 +132,7 @@ func (v *survey) diagnose(h *ShardStatus) (Cause, string) {
 	voting := len(v.charter.Councillors()) - len(v.notVoting)
 	frozen := v.where(members, func(r *report) bool { return r.seat(h.Shard).State == seatFrozen })
 	unleased := v.where(members, func(r *report) bool { return r.LeaseLeft != nil && *r.LeaseLeft <= 0 })
+	const pastARefuser = "see their logs; if one refuses, have the firms sign the `recover` that `ledgerwatch charter disks --gone` prints for that one"
 	switch {
 	case len(frozen) > 0 && len(without(closers, slices.Concat(frozen, h.StandIns))) < 2:
 		return Frozen, fmt.Sprintf("the copies at %s have final writes that its ledger may lack, and may have its last records: have the firms sign any `recover` that "+
@@ -153,15 +154,18 @@ func (v *survey) diagnose(h *ShardStatus) (Cause, string) {
 	case v.firms(v.answering(slices.Concat(members, candidates))) < charter.Seats:
 		return NoThirdFirm, "it needs a server of a third firm: start or reconnect one of " + v.names(without(candidates, v.answering(candidates)))
 	case !v.anyPairHears(closers):
-		return CutOff, v.names(closers) + " run, but no two of them hear each other: mend the network between them"
+		reason := v.names(closers) + " run, but no two of them hear each other: mend the network between them"
+		if len(lost) == 1 { // One may only feign it, and the third cannot help.
+			reason += "; if that is sound, " + pastARefuser
+		}
+		return CutOff, reason
 	case v.hasOnlyStandIns(h):
 		return Filling, fmt.Sprintf("none of %s has its records: if that lasts, start each server on its newest disk or backup, and see whether `ledgerwatch charter disks` prints a `recover`",
 			v.names(closers))
 	case len(without(closers, h.StandIns)) < 2 && len(h.Filling) > 0:
 		return Filling, fmt.Sprintf("it needs two servers that have its records, and waits for %s to fetch them: nothing need be done", v.names(h.Filling))
 	case len(lost) == 1:
-		return Changing, fmt.Sprintf("%s has an empty or old disk, so both of %s must sign its next epoch: if that lasts, see their logs; "+
-			"if one refuses, have the firms sign the `recover` that `ledgerwatch charter disks --gone` prints for that one", v.names(lost), v.names(closers))
+		return Changing, fmt.Sprintf("%s has an empty or old disk, so both of %s must sign its next epoch: if that lasts, %s", v.names(lost), v.names(closers), pastARefuser)
 	}
 	return Changing, fmt.Sprintf("it is between epochs: if that lasts, see the logs of %s, and whether its candidates have room", v.names(closers))
 }
