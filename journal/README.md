@@ -266,6 +266,7 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-w3565-an-empty-disk-hides-an-outage.md](bug-w3565-an-empty-disk-hides-an-outage.md): open in part: an empty disk has no record of the time
 - [bug-w3566-an-upgrade-beside-three-dead-servers.md](bug-w3566-an-upgrade-beside-three-dead-servers.md): no upgraded server became sure
 - [bug-h3460-a-kept-leap-is-waited-out.md](bug-h3460-a-kept-leap-is-waited-out.md): open: writes wait out a leap that two servers have kept
+- [bug-h3580-an-upgrade-beside-unstarted-servers.md](bug-h3580-an-upgrade-beside-unstarted-servers.md): open: an upgrade needs most timekeepers
 - [bug-w3380-a-leader-that-stayed-up.md](bug-w3380-a-leader-that-stayed-up.md): a leader fell back to the time of its followers' crash
 - [bug-w2621-two-fast-clocks.md](bug-w2621-two-fast-clocks.md): two fast clocks put a shard's writes after later ones.
 - [bug-h2800-forwarded-call-forgotten.md](bug-h2800-forwarded-call-forgotten.md): a follower forgot the call that its leader ignored.

@@ -324,12 +324,20 @@ func returnWithAnEmptyDisk(t *testing.T, slow int) {
 }
 
 // W3566. Of four firms with two servers each, one firm and one more server are down. The others are upgraded in turn.
-func TestAnUpgradeBesideThreeDeadServersKeepsTheTime(t *testing.T) {
+func TestAnUpgradeBesideThreeDeadServersKeepsTheTime(t *testing.T) { upgradeWithout(t, 3, 4, 7) }
+
+// H3580.
+func TestAnUpgradeBesideUnstartedServersKeepsTheTime(t *testing.T) {
+	knownbug.Open(t, "H3580", "it is sure: false")
+	upgradeWithout(t, 4, 5, 6, 7)
+}
+
+func upgradeWithout(t *testing.T, down ...int) {
 	w := newClockwork(t, 0)
 	w.union, _ = chartertest.New(4, 8, 1, 1)
 	for i, s := range w.servers {
 		s.id, s.isOlder, s.kept = w.union.Servers()[i], true, 0
-		if w.start(s); w.firmOf(s) == 3 || i == 4 {
+		if w.start(s); slices.Contains(down, i) {
 			s.peers = nil
 		}
 	}
