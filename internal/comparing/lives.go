@@ -21,7 +21,7 @@ import (
 // doubtsVersionsSince returns the time of the first restore that may have lost a version which a comparison could mistake, or 0.
 func doubtsVersionsSince(union *charter.Charter, txn session.Txn, c session.Compare) (since reference.Time) {
 	asksIfAbsent := c.Number <= 0 || c.Relation == reference.Less && c.Number == 1
-	if c.Target != reference.FieldVersion || asksIfAbsent || uint64(c.Number) >= reference.FirstCountIn(1) {
+	if c.Target != reference.FieldVersion || asksIfAbsent || uint64(c.Number) >= reference.FirstCountIn(1) && !isBound(c) {
 		return 0
 	}
 	if isPinned(txn, c.Key, reference.FieldRevision) {
@@ -33,6 +33,10 @@ func doubtsVersionsSince(union *charter.Charter, txn session.Txn, c session.Comp
 		}
 	}
 	return since
+}
+
+func isBound(c session.Compare) bool {
+	return c.Relation == reference.Less || c.Relation == reference.Greater
 }
 
 func demandsCreationSince(txn session.Txn, key []byte, at reference.Time) bool {
@@ -55,8 +59,7 @@ func (c Client) judgeVersions(txn session.Txn, deadline time.Time, done func(*se
 // mayBeAnotherLife heeds no restore after the era of the read, as that has not taken effect.
 func (j *judge) mayBeAnotherLife(c session.Compare, found *session.Effect, read *session.TxnResult) bool {
 	since := doubtsVersionsSince(cmp.Or(j.Charter().At(read.EraOf(c.Key)), j.Charter()), j.txn, c)
-	isBound := c.Relation == reference.Less || c.Relation == reference.Greater
-	mayMistake := found.Version == uint64(c.Number) || isBound && found.Found && found.Version < reference.FirstCountIn(1)
+	mayMistake := found.Found && found.Version < reference.FirstCountIn(1) && (found.Version == uint64(c.Number) || isBound(c))
 	return since != 0 && mayMistake && found.Revision >= uint64(since)
 }
 

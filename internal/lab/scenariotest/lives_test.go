@@ -44,10 +44,12 @@ func TestNoGuardHoldsOnTheVersionOfAKeyThatARestoreHasLostWhole(t *testing.T) {
 					s.Error("the guard gives", err)
 				}
 			}
-			bounded := putIfVersion("new", 2, "blind", "")
-			bounded.If[0].Relation = reference.Less
-			if _, err := s.compare(bounded, 10, nil); !errors.Is(err, session.ErrInvalid) {
-				s.Error("an upper bound gives", err)
+			for _, bound := range []uint64{2, reference.FirstCountIn(1) + 1} { // L3600: the lost version may have leapt
+				bounded := putIfVersion("new", bound, "blind", "")
+				bounded.If[0].Relation = reference.Less
+				if _, err := s.compare(bounded, 10, nil); !errors.Is(err, session.ErrInvalid) {
+					s.Errorf("the upper bound %d gives %v", bound, err)
+				}
 			}
 			s.expect(bob, "new", "unseen")
 		}
