@@ -40,6 +40,6 @@ Another independent, model-run review read the reasons that the threat model gai
 
 - **H3301 is wider than its reason.** Absent servers may have given out later revisions only if they were a shard's three members, and the council's epochs show who was. Yet writes wait for three that have never had a seat (`TestWritesDoNotWaitForServersThatHadNoSeat`, marked). With two down the put is made. The threat model now has only the narrow case.
 - **A lie behind 16,384 versions** goes unproven because proofs have a greatest size. That is a choice of the design, and not a necessity. The lie is not believed. This is by reading.
-- A colluders' listing, repeated locks and a resumed machine are in the README too, with marked tests. A false account of a disk is now only there, as L61.
+- A colluders' listing and repeated locks are in the README too, with marked tests. The rows for a false account of a disk and a resumed machine repeated its L61 and L48, and are gone.
 
 It found nothing against the other reasons, by reading.

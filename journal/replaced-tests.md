@@ -1452,6 +1452,7 @@ These are those of an independent, model-run review. It read the diff of the tes
 
 - `TestServersThatAreBackFirstBackdateNoWrite` and the two of three servers demanded service, and now demand a refusal. The first needs that. The other two have one shard, all of whose members are back, so they fix a refusal that [is needless](no-fix-arguments.md#a-second-review). `TestWritesDoNotWaitForServersThatHadNoSeat` keeps the demand for service, marked.
 - L3000's takes "unknown" for an answer, and still demands one payment. The README says so.
+- `TestASureTimeIsNeverBeforeAnAnsweredOne` is new, and its long run now skips two failing seeds by number. That is a change of seeds, though both bugs (H3460, W2940) have marked tests. It also excuses any reordering in a run that has once met W2940's race, which could hide another cause. Neither is put back.
 - H3303's is deleted. Its client's clock went back by only an hour, but it took 336 separate leaps, which nothing tells from two weeks. One leap has its test.
 - `seatStandIn` sets its scene a second time, before the disaster. A stand-in that always fills still fails it. One that only now and then fills with no need would mostly pass.
 

@@ -244,15 +244,7 @@ func (w *clockwork) write(before reference.Time) {
 // W3560. One amendment replaces three servers of four. Two of the new ones start, one with a slow clock.
 func TestNewServersTakeTheTimeFromThoseThatDrain(t *testing.T) {
 	w := newClockwork(t, 8)
-	var changes []charter.Change
-	for i, s := range w.servers[:3] {
-		changes = append(changes, chartertest.AddServer(fmt.Sprint("new", i), w.union.FirmName(w.firmOf(s))), charter.Change{Kind: charter.DrainServer, Name: w.union.Member(s.id).Name})
-	}
-	w.union = chartertest.Amended(w.union, changes...)
-	for _, s := range w.servers {
-		s.clock.Follow(w.union, s.id, s.peers, w.timer(s))
-	}
-	w.run(time.Second)
+	w.replace(w.servers[:3])
 	for i, skew := range []time.Duration{-10 * time.Minute, 0} {
 		w.servers = append(w.servers, &ticker{id: w.union.Servers()[4+i], skew: skew})
 		w.start(w.servers[4+i])
@@ -375,4 +367,43 @@ func (w *clockwork) expectTrueTime() {
 			w.Errorf("server %d is behind by %v; it is sure: %v", s.id, w.wall(s).Sub(r.Agreed)-s.skew, r.IsSure)
 		}
 	}
+}
+
+// W3582. Each firm has a fifth server. A server that goes back to 13fd760d would go by its clock, and so backdate its writes.
+func TestQuickRestartsTakeTheTimeNoFurtherAhead(t *testing.T) {
+	knownbug.Open(t, "W3582", "is behind by -")
+	w := newClockwork(t, 12)
+	for range 3 {
+		for _, s := range w.servers {
+			w.start(s)
+		}
+		w.run(2500 * time.Millisecond)
+	}
+	w.run(30 * time.Second)
+	w.expectTrueTime()
+}
+
+// H3581.
+func TestServersThatAllDrainAreSureAfterARollingRestart(t *testing.T) {
+	knownbug.Open(t, "H3581", "it is sure: false")
+	w := newClockwork(t, 8)
+	w.replace(w.servers)
+	for _, s := range w.servers {
+		w.start(s)
+		w.run(8 * time.Second)
+	}
+	w.expectTrueTime()
+}
+
+// replace drains some servers, and adds one for each, which it does not start.
+func (w *clockwork) replace(old []*ticker) {
+	var changes []charter.Change
+	for i, s := range old {
+		changes = append(changes, chartertest.AddServer(fmt.Sprint("new", i), w.union.FirmName(w.firmOf(s))), charter.Change{Kind: charter.DrainServer, Name: w.union.Member(s.id).Name})
+	}
+	w.union = chartertest.Amended(w.union, changes...)
+	for _, s := range w.servers {
+		s.clock.Follow(w.union, s.id, s.peers, w.timer(s))
+	}
+	w.run(time.Second)
 }

@@ -18,6 +18,7 @@ import (
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/transfer"
 	"quayside.example/ledgerwatch/reference"
@@ -426,4 +427,21 @@ func TestASeriesIsHeldBackThoughItHasNoBookmark(t *testing.T) {
 	from.write(from.c1, records{"a/x": "7"})
 	must(to.load(from.export(transfer.ExportOptions{Since: all[0]})))
 	to.has("a/x", "7")
+}
+
+// L3601. The restore has lost nothing, and the older series is imported again first.
+func TestAHoldOutlastsARestore(t *testing.T) {
+	knownbug.Open(t, "L3601", "and should hold")
+	from, to := start(t, 1), start(t, 1, only("c1", ""))
+	older := from.series("", records{"a/k": "0"}, records{"a/k": "100"})
+	must(to.load(older[0]))
+	must(to.load(from.series("a/", records{"a/k": "0"})[0]))
+	to.refuses(string(must(os.ReadFile(older[1]))), "could undo")
+	g := to.gateway()
+	g.Transport = restored{to}
+	must(0, g.Connect(t.Context()))
+	for _, path := range older {
+		_, _ = g.Import(t.Context(), strings.NewReader(string(must(os.ReadFile(path)))), nil) // a refusal is right
+	}
+	to.has("a/k", "0")
 }

@@ -148,12 +148,14 @@ func TestNoGuardHoldsOnTheLostVersionOfAKeyThatIsCreatedAgain(t *testing.T) {
 
 // H3523.
 func TestVersionsAreComparedAfterARestoreThatWasVoided(t *testing.T) {
-	play(t, sim.Setting{Rules: charter.FourthRules}, func(s *scene) {
-		s.isBeyondPromise = true // the oracle does not see these transactions
-		s.amend(s.emptying())
-		if s.put(alice, "new", "first"); s.Epoch().Era != 0 {
-			s.Fatal("the members have not voided it")
-		}
-		s.expectBranch(putIfVersion("new", 1, "second", ""), session.Then)
-	})
+	play(t, sim.Setting{Rules: charter.FourthRules}, (*scene).compareAVersionAfterAVoidedRestore)
+}
+
+func (s *scene) compareAVersionAfterAVoidedRestore() {
+	s.isBeyondPromise = true // the oracle does not see these transactions
+	s.amend(s.emptying())
+	if s.put(alice, "new", "first"); s.Epoch().Era != 0 {
+		s.Fatal("the members have not voided it")
+	}
+	s.expectBranch(putIfVersion("new", 1, "second", ""), session.Then)
 }

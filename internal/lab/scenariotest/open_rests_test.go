@@ -97,3 +97,9 @@ func TestACopyThatHasMissedTenRecoversCatchesUp(t *testing.T) {
 		}
 	})
 }
+
+// H3602.
+func TestVersionsAreComparedAfterAVoidedRestoreUnderEarlierRules(t *testing.T) {
+	knownbug.Open(t, "H3602", "was restored before rules 4")
+	play(t, sim.Setting{Rules: thirdRules}, (*scene).compareAVersionAfterAVoidedRestore)
+}
