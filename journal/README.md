@@ -295,8 +295,8 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l3543-an-era-with-no-entry.md](bug-l3543-an-era-with-no-entry.md): no version leapt if a restored era had no entry.
 - [bug-h3542-versions-refused-in-a-whole-successor.md](bug-h3542-versions-refused-in-a-whole-successor.md): open: a successor that has lost nothing refuses to compare versions.
 - [bug-h3545-more-rivals-than-reservations.md](bug-h3545-more-rivals-than-reservations.md): rivals that outnumbered their firm's reservations were refused.
-- [bug-l3601-a-restore-drops-a-hold.md](bug-l3601-a-restore-drops-a-hold.md): open: a restore drops the hold on an older series.
-- [bug-w3582-quick-restarts-gain-time.md](bug-w3582-quick-restarts-gain-time.md): open: quick restarts take the union's time ahead.
+- [bug-l3601-a-restore-drops-a-hold.md](bug-l3601-a-restore-drops-a-hold.md): a restore dropped the hold on an older series.
+- [bug-w3582-quick-restarts-gain-time.md](bug-w3582-quick-restarts-gain-time.md): quick restarts took the union's time ahead.
 - [bug-h3581-drainers-stay-unsure.md](bug-h3581-drainers-stay-unsure.md): open: a rolling restart of servers that all drain stops writes.
 - [bug-h3602-a-voided-restore-under-earlier-rules.md](bug-h3602-a-voided-restore-under-earlier-rules.md): open: a restore that was voided before rules 4 has guards on versions refused.
 - [bug-l3546-old-snapshots-pass-for-whole.md](bug-l3546-old-snapshots-pass-for-whole.md): open: a guard on a lost version holds in a successor from old snapshots.

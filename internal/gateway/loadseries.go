@@ -124,7 +124,7 @@ func (c *loading) holdBack(bookmark []byte) (Fate, *Problem) {
 			other.Revision = 0
 		}
 		if !other.Found || strings.Contains(text, WithMarks) && NumberIn(text, AfterRestore, 0) < restores {
-			text = fmt.Sprint(NotBegun, AfterRestore, restores, WithMarks)
+			text = Held(fmt.Sprint(NotBegun, AfterRestore, restores, WithMarks), NumberIn(text, HeldTo, 0))
 		}
 		switch {
 		case NumberIn(text, HeldTo, 0) >= c.newest, NumberIn(text, UpTo, 0) >= c.newest:

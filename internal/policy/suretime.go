@@ -26,8 +26,13 @@ type TimeReport struct {
 	IsSure bool
 }
 
-// ToKeep returns the time that [UnionClock.Resume] must get after a restart.
-func (r TimeReport) ToKeep() reference.Time { return max(r.Announced, r.Used) }
+// toKeep leaves out the margin that a start adds to the used time. The next start announces what is kept, so restarts would drive the time ahead.
+func (u *UnionClock) toKeep(now time.Duration) reference.Time {
+	if u.wasSure {
+		return max(u.announced.at(now), u.used)
+	}
+	return max(u.announced.at(now), u.kept, u.vouched)
+}
 
 // Use notes the time of an entry that the server makes or takes. A rogue leader cannot make it claim more than it announces.
 func (u *UnionClock) Use(t reference.Time, now time.Duration) {

@@ -184,7 +184,7 @@ func (w *clockwork) ping(from *ticker) {
 	if !from.isOlder {
 		report = new(w.read(from).TimeReport)
 		if w.now%time.Second < policy.PingEvery { // an idle shard's sync
-			from.kept = report.ToKeep()
+			from.kept = w.read(from).ToKeep
 		}
 	}
 	for _, to := range w.servers {
@@ -232,7 +232,7 @@ func (w *clockwork) write(before reference.Time) {
 	}
 	for _, s := range trio {
 		s.clock.Use(r.Agreed, w.timer(s))
-		s.kept = w.read(s).ToKeep()
+		s.kept = w.read(s).ToKeep
 	}
 	if at := w.now + policy.SpreadsWithin; r.Agreed > r.Spread {
 		w.held[at], w.hasRaced = max(w.held[at], r.Agreed), w.hasRaced || w.lostAt > 0 && w.now-w.lostAt < time.Second
@@ -371,7 +371,6 @@ func (w *clockwork) expectTrueTime() {
 
 // W3582. Each firm has a fifth server. A server that goes back to 13fd760d would go by its clock, and so backdate its writes.
 func TestQuickRestartsTakeTheTimeNoFurtherAhead(t *testing.T) {
-	knownbug.Open(t, "W3582", "is behind by -")
 	w := newClockwork(t, 12)
 	for range 3 {
 		for _, s := range w.servers {

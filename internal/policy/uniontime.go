@@ -119,6 +119,8 @@ type Reading struct {
 	Spread reference.Time
 	// Doubt is by how much the time may yet leap because the union was down: two firms' clocks are so far ahead, and no majority has gainsaid them.
 	Doubt time.Duration
+	// ToKeep is the time that [UnionClock.Resume] must get after a restart.
+	ToKeep reference.Time
 }
 
 // Read takes the server's wall clock and timer. Call it several times a second.
@@ -134,7 +136,7 @@ func (u *UnionClock) Read(wall reference.Time, now time.Duration) Reading {
 	return Reading{
 		TimeReport: TimeReport{Announced: u.announced.at(now), Used: u.used, IsSure: u.isSure},
 		Agreed:     u.agreed.at(now), IsBorneOut: u.isBorneOut, IsListening: now < max(u.listensUntil, u.waitsUntil),
-		Spread: slices.Min(u.recent[:]).at(now + negligibleStep), Doubt: u.doubt,
+		Spread: slices.Min(u.recent[:]).at(now + negligibleStep), Doubt: u.doubt, ToKeep: u.toKeep(now),
 	}
 }
 

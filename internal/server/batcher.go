@@ -109,7 +109,7 @@ func (b *batcher) flush() error {
 	}
 	isOverdue := setup.Disk.Pending() > 0 && (setup.Now()-b.committed >= syncEvery || setup.Disk.Pending() >= mostUnsynced/8)
 	if b.syncing == nil && (len(b.waiting) > 0 || isOverdue) {
-		b.n.rows.keepTime(b.n.shared.Time().ToKeep())
+		b.n.rows.keepTime(b.n.shared.Time().ToKeep)
 		wait, err := b.commit()
 		if b.fail(err) == nil {
 			setup.Sync(wait)

@@ -138,9 +138,7 @@ func (g *Gateway) bookmarkAt(ctx context.Context, key string) (*bookmark, error)
 
 // move gives a bookmark another text, unless it has changed since it was read.
 func (s *spool) move(ctx context.Context, b *bookmark, text string) error {
-	if !b.predatesARestore(s.charter()) { // after which the whole series comes again
-		text = gateway.Held(text, b.number(gateway.HeldTo, 0))
-	}
+	text = gateway.Held(text, b.number(gateway.HeldTo, 0))
 	batch := wire.AppendList(nil, []gateway.Item{{Key: []byte(b.key), Value: []byte(text)}}, (*gateway.Item).Append)
 	_, fates, err := s.load(ctx, batch, b)
 	if err != nil {

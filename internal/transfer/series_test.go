@@ -18,7 +18,6 @@ import (
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/transfer"
 	"quayside.example/ledgerwatch/reference"
@@ -431,7 +430,6 @@ func TestASeriesIsHeldBackThoughItHasNoBookmark(t *testing.T) {
 
 // L3601. The restore has lost nothing, and the older series is imported again first.
 func TestAHoldOutlastsARestore(t *testing.T) {
-	knownbug.Open(t, "L3601", "and should hold")
 	from, to := start(t, 1), start(t, 1, only("c1", ""))
 	older := from.series("", records{"a/k": "0"}, records{"a/k": "100"})
 	must(to.load(older[0]))
