@@ -11,3 +11,5 @@
 **Fix.** It now takes a receipt of the era, or an epoch after its first, and no later restore in the charter. In doubt writes return, with a warning, and none is lost.
 
 **Test.** `TestASuccessorRewindsOnlyToAnEraThatHasServedAndStands`.
+
+**Cost: L3603, open.** A later restore counts even if its members have voided it, so given-up writes then return, with that warning. An independent, model-run test found it too late for a mend to be tried. `TestASuccessorRevivesNothingAfterAVoidedRestore` is marked.

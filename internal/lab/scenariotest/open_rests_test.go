@@ -103,3 +103,20 @@ func TestVersionsAreComparedAfterAVoidedRestoreUnderEarlierRules(t *testing.T) {
 	knownbug.Open(t, "H3602", "was restored before rules 4")
 	play(t, sim.Setting{Rules: thirdRules}, (*scene).compareAVersionAfterAVoidedRestore)
 }
+
+// L3603. The frozen copy shows that the first restore has served. The members void the second.
+func TestASuccessorRevivesNothingAfterAVoidedRestore(t *testing.T) {
+	knownbug.Open(t, "L3603", "a write that was given up is back")
+	play(t, sim.Setting{}, func(s *scene) {
+		var late *disk.Memory
+		s.loseAllSince(func() { late = s.backUpAfter(5) })
+		s.StartOn(c, late)
+		s.expectFrozen(c)
+		s.amend(s.emptying())
+		s.Wait(10 * second)
+		s.expect(bob, "k", "old")
+		if s.succeedWith(map[charter.ID]*disk.Memory{c: s.backUp(c)}); len(s.must(bob, get("another")).Value) > 0 {
+			s.Error("a write that was given up is back")
+		}
+	})
+}
