@@ -71,20 +71,11 @@ func TestARepeatAppliesOnceThoughTwoClocksWereADayBehind(t *testing.T) {
 			}
 		}
 		setRight(alice, bob, a)
-		s.Start(a, b, c)
-		s.forget(alice)
-		s.Wait(5 * second)
-		payment := session.Txn{Then: []session.Action{{Kind: reference.Add, Key: []byte("payee"), By: 1}}, IdempotencyKey: "once"}
-		s.begin(payment)
-		s.Wait(6 * second)
-		setRight(servers...)
-		s.Start(servers...) // three firms cannot tell an outage from their own fast clocks
-		s.Wait(5 * second)
-		s.forget(alice)
-		s.mustCommit(payment)
-		if has := s.onAccount(get("payee"), 5); has != "1" {
-			s.Errorf("one payment and its repeat have left %s", has)
-		}
+		s.payAfterAnOutageAndRepeat(func() {
+			setRight(servers...)
+			s.Start(servers...) // three firms cannot tell an outage from their own fast clocks
+			s.Wait(5 * second)
+		})
 	})
 }
 
@@ -324,4 +315,19 @@ func TestAShardsClockGoesOnBesideASlowClockAndADeadFirm(t *testing.T) {
 			s.Error("the shard is behind by", behind, "and so cannot reach a payment's revision")
 		}
 	})
+}
+
+func (s *wideScene) payAfterAnOutageAndRepeat(between func()) {
+	s.Start(a, b, c)
+	s.forget(alice)
+	s.Wait(5 * second)
+	payment := session.Txn{Then: []session.Action{{Kind: reference.Add, Key: []byte("payee"), By: 1}}, IdempotencyKey: "once"}
+	s.begin(payment)
+	s.Wait(6 * second)
+	between()
+	s.forget(alice)
+	s.mustCommit(payment)
+	if has := s.onAccount(get("payee"), 5); has != "1" {
+		s.Errorf("one payment and its repeat have left %s", has)
+	}
 }

@@ -21,28 +21,33 @@ import (
 // Revisions must follow real time, a read at one must have the put before, a watch must have every put, and nothing may expire.
 // In the end payments go on and epochs stay, with the clocks as they are.
 func TestWrongClocksGiveNoWrongAnswer(t *testing.T) {
+	eachStorm(t, 4, func(t *testing.T, seed uint64) {
+		s := newClockStorm(t, seed)
+		for range 10 {
+			s.upset()
+			s.putFor(2 * second)
+			if s.rand.IntN(12) == 0 {
+				s.Wait(22 * second)
+			}
+		}
+		s.expectService()
+		s.expectEveryPut()
+		if err := s.Failure(); err != nil {
+			t.Error(err)
+		}
+		s.End() // whose oracle judges by the true time
+	})
+}
+
+func eachStorm(t *testing.T, seeds uint64, storm func(t *testing.T, seed uint64)) {
 	t.Parallel()
-	seeds := uint64(4)
 	if os.Getenv("LEDGERWATCH_LONG") != "" {
 		seeds = 200
 	}
 	for seed := range seeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
-			s := newClockStorm(t, seed)
-			for range 10 {
-				s.upset()
-				s.putFor(2 * second)
-				if s.rand.IntN(12) == 0 {
-					s.Wait(22 * second)
-				}
-			}
-			s.expectService()
-			s.expectEveryPut()
-			if err := s.Failure(); err != nil {
-				t.Error(err)
-			}
-			s.End() // whose oracle judges by the true time
+			storm(t, seed)
 		})
 	}
 }

@@ -98,22 +98,13 @@ func TestARepeatAppliesOnceThoughAMembersClockWasADayBehind(t *testing.T) {
 			s.SetClock(id, 25*time.Hour)
 		}
 		s.SetClock(c, 0)
-		s.Start(a, b, c)
-		s.forget(alice)
-		s.Wait(5 * second)
-		payment := session.Txn{Then: []session.Action{{Kind: reference.Add, Key: []byte("payee"), By: 1}}, IdempotencyKey: "once"}
-		s.begin(payment)
-		s.Wait(6 * second)
-		s.Start(servers...)
-		s.await("the shard's clock has leapt", 20*second, func() bool {
-			return reference.Time(s.put(bob, "k", "new")).Wall().Sub(s.Wall()) > 24*time.Hour
+		s.payAfterAnOutageAndRepeat(func() {
+			s.Start(servers...)
+			s.await("the shard's clock has leapt", 20*second, func() bool {
+				return reference.Time(s.put(bob, "k", "new")).Wall().Sub(s.Wall()) > 24*time.Hour
+			})
+			s.Wait(3 * second)
 		})
-		s.Wait(3 * second)
-		s.forget(alice)
-		s.mustCommit(payment)
-		if has := s.onAccount(get("payee"), 5); has != "1" {
-			s.Errorf("one payment and its repeat have left %s", has)
-		}
 	})
 }
 

@@ -18,31 +18,23 @@ import (
 // W3300 and W3380. Any servers stop, and start in any order with any clocks, while others run on, pause or are cut off.
 // A put may be refused, but its revision is above all that were answered before it began. In the end every shard takes puts, though a firm stays down.
 func TestNoOutageReordersWrites(t *testing.T) {
-	t.Parallel()
-	seeds := uint64(5)
-	if os.Getenv("LEDGERWATCH_LONG") != "" {
-		seeds = 200
-	}
-	for seed := range seeds {
-		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
-			t.Parallel()
-			s := newOutageStorm(t, seed)
-			for range 5 {
-				s.upset()
+	eachStorm(t, 5, func(t *testing.T, seed uint64) {
+		s := newOutageStorm(t, seed)
+		for range 5 {
+			s.upset()
+		}
+		s.stop(s.all()[:1])
+		s.start(s.all()[1:])
+		for until := s.Wall().Add(time.Minute); s.putEverywhere() < s.Charter().Shards(); {
+			if s.Wall().After(until) {
+				t.Fatal("not every shard takes puts")
 			}
-			s.stop(s.all()[:1])
-			s.start(s.all()[1:])
-			for until := s.Wall().Add(time.Minute); s.putEverywhere() < s.Charter().Shards(); {
-				if s.Wall().After(until) {
-					t.Fatal("not every shard takes puts")
-				}
-			}
-			if err := s.Failure(); err != nil {
-				t.Error(err)
-			}
-			s.End() // whose oracle judges by the true time
-		})
-	}
+		}
+		if err := s.Failure(); err != nil {
+			t.Error(err)
+		}
+		s.End() // whose oracle judges by the true time
+	})
 }
 
 type outageStorm struct {
