@@ -2,7 +2,7 @@
 
 > **Current.**
 
-At the peak, about 5% more of the servers' time, and some 10 ms more at the median. At a light load, the first of the fixes cost nothing that we could measure. Each bug's entry has what its fix costs in availability.
+At the peak, about 7% more of the servers' time, and at the median some 10 ms more on a quiet host, and 50 to 80 on a busy one. At a light load, the first of the fixes cost nothing that we could measure. Each bug's entry has what its fix costs in availability.
 
 We ran `ledgerwatch-lab bench --duration 10s` on 32 idle cores, three times at each commit in turns, with 8 servers and 64 shards. No call failed.
 
@@ -54,3 +54,19 @@ Doubts have since [been bounded](bug-h2881-doubts-refuse-calls-at-the-peak.md). 
 | Writes' median, ms | 21 to 30 | 31 to 34 |
 | Writes' p99, ms | 107 to 343 | 117 to 182 |
 | `audit_ratio`, % | 0.9 to 1.1 | 1.5 |
+
+## After the last fix
+
+The same method, on a host that was at times busy. Each column has its three runs in order, and no answer was wrong.
+
+| Measure | 13fd760d | 6230474f |
+|---|--:|--:|
+| Time that the host withheld, % | 7.6, 0.3 and 0.4 | 1.7, 6.1 and 0 |
+| Failed calls, of 11.4 million | 150,777, 0 and 0 | 0, 96,758 and 0 |
+| Servers' time for a call, µs | 95, 92 and 90 | 100, 99 and 98 |
+| Reads' median, ms | 29, 13 and 12 | 50, 92 and 19 |
+| Writes' median, ms | 51, 23 and 22 | 73, 134 and 31 |
+| Writes' p99, ms | 3,000, 196 and 75 | 350, 1,325 and 103 |
+| `audit_ratio`, % | 1.1, 1.1 and 0.9 | 1.8, 2.0 and 1.5 |
+
+The peak nearly fills this machine, so the little more that a call costs leaves less slack when the host withholds time.

@@ -18,6 +18,7 @@ import (
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/transfer"
 	"quayside.example/ledgerwatch/reference"
@@ -435,11 +436,29 @@ func TestAHoldOutlastsARestore(t *testing.T) {
 	must(to.load(older[0]))
 	must(to.load(from.series("a/", records{"a/k": "0"})[0]))
 	to.refuses(string(must(os.ReadFile(older[1]))), "could undo")
-	g := to.gateway()
-	g.Transport = restored{to}
-	must(0, g.Connect(t.Context()))
-	for _, path := range older {
-		_, _ = g.Import(t.Context(), strings.NewReader(string(must(os.ReadFile(path)))), nil) // a refusal is right
-	}
+	to.loadAfterARestore(older)
 	to.has("a/k", "0")
+}
+
+// H3604.
+func TestAWholeSeriesPassesItsHoldAfterARestore(t *testing.T) {
+	knownbug.Open(t, "H3604", "and should hold")
+	from, to := start(t, 1), start(t, 1, only("c1", ""))
+	all := from.series("", records{"a/k": "0"}, records{"x": "1"})
+	for _, path := range append(slices.Clone(all), from.series("a/", records{"a/other": "0"})...) {
+		must(to.load(path))
+	}
+	from.write(from.c1, records{"x": "2"})
+	to.loadAfterARestore(append(all, from.export(transfer.ExportOptions{Since: all[1]})))
+	to.has("x", "2")
+}
+
+// loadAfterARestore passes over refusals.
+func (u *union) loadAfterARestore(paths []string) {
+	g := u.gateway()
+	g.Transport = restored{u}
+	must(0, g.Connect(u.Context()))
+	for _, path := range paths {
+		_, _ = g.Import(u.Context(), strings.NewReader(string(must(os.ReadFile(path)))), nil)
+	}
 }
