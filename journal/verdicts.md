@@ -51,7 +51,7 @@ Three independent, model-run tests wrote these checks, which are not kept in the
 | 130 | **broken** | 4 of 5 checks held. Failed: a published recover emptied its shard after its hour (H3447). |
 | 131 | held | After a lossy recover revisions rose, and guards on lost revisions and versions failed. |
 | 132 | held | A late disk froze and status warned; discard refused a sound copy, took the frozen one, which refilled. |
-| 133 | partly | As 129. A second proposal still needs new councillors if the first's had started (H3445), so the guide has firms wait. |
+| 133 | **broken** | The run stopped as in 129. A second proposal still needs new councillors if the first's had started (H3445), so the guide has firms wait. |
 | 134 | held | Rules 3 and 4: into another union: conflicts got status 4, nothing overwritten, deletes and histories carried. |
 | 135 | held | Rules 3 and 4: just the changes, only in order, never over a program's put or delete. |
 | 136 | held | Rules 3 and 4: interrupted listing and export of 21,000 keys resumed at their revision; 30 damaged files invalid. |
