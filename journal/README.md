@@ -139,6 +139,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [bug-h3403-feigned-deafness-has-no-remedy.md](bug-h3403-feigned-deafness-has-no-remedy.md): status advised only mending a sound network.
 - [bug-l3600-a-bound-on-a-leapt-version.md](bug-l3600-a-bound-on-a-leapt-version.md): a guard with a large bound overwrote a put after two restores.
 - [bug-h3604-a-hold-refuses-a-whole-series.md](bug-h3604-a-hold-refuses-a-whole-series.md): open; overlapping imports can need a new export after a restore.
+- [bug-h3404-a-flood-refuses-payments.md](bug-h3404-a-flood-refuses-payments.md): open; payments fail beside a flood.
 - [bug-k45-two-plants-go-unnoticed.md](bug-k45-two-plants-go-unnoticed.md): two planted bugs needed new scenes.
 - [verdicts.md](verdicts.md): each promise, checked after the last fix.
 - [levelling-off.md](levelling-off.md): memory and disks over 100 minutes of a steady load.

@@ -1,0 +1,12 @@
+# H3404: a flood gets payments refused
+
+> **Current.** Open. No fix was tried, and no Go test shows it.
+
+**Found by** the check from outside, in the first runs of `pay-overload`, at 6230474f.
+
+**How it shows.** Beside one firm's flood, 14 of 611, 26 of 582 and 26 of 596 payments failed, which breaks row 38. The last two runs had the machine alone.
+The one failure that we read was a refusal after eight seconds. No answer was wrong, and `overload`, which has no payments, held.
+
+**Cause.** It is not traced, and 13fd760d was not tried.
+
+**Test.** `blackbox -seed 8128 -only pay-overload`.
