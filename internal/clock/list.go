@@ -1,0 +1,42 @@
+package clock
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A list is the councillors of some versions of the charter. Replies count together only under one list.
+type list struct {
+	version int // the first with these councillors
+	members []charter.ID
+}
+
+func listOf(c *charter.Charter) list {
+	for founded := c.Founding().Version(); c.Version() > founded && !c.ChangesCouncil(); {
+		c = c.At(c.Version() - 1)
+	}
+	return list{c.Version(), c.Councillors()}
+}
+
+// quorum is so many that any two such sets share two councillors: five of eight.
+func (l list) quorum() int { return (len(l.members)+1)/2 + 1 }
+
+// above returns the least of the times that a quorum of them does not exceed. It sorts them.
+func (l list) above(times []reference.Time) (t reference.Time, ok bool) {
+	if len(times) < l.quorum() {
+		return 0, false
+	}
+	slices.Sort(times)
+	return times[l.quorum()-1], true
+}
+
+// below returns the greatest of the times that a quorum of them has reached, or 0. It sorts them.
+func (l list) below(times []reference.Time) reference.Time {
+	if len(times) < l.quorum() {
+		return 0
+	}
+	slices.Sort(times)
+	return times[len(times)-l.quorum()]
+}

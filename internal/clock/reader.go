@@ -1,0 +1,140 @@
+package clock
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// usualFirms is room for one time from each councillor of most unions, without an allocation.
+const usualFirms = 16
+
+// A Reader polls the councillors for a server or a client, and bounds the union's time. It is for one goroutine.
+type Reader struct {
+	pace    time.Duration
+	version int // of the charter that it follows
+	list    list
+	bounds  []bounds       // in the list's order
+	passed  reference.Time // an earliest that it has had
+
+	asked      Ask // the last poll
+	isDemanded bool
+}
+
+// NewReader returns a reader that knows no time yet. The number for its process must be random.
+func NewReader(c *charter.Charter, pace time.Duration, process uint64) *Reader {
+	r := &Reader{pace: pace, version: -1, asked: Ask{Process: process}}
+	r.Follow(c)
+	return r
+}
+
+// Follow takes a newer charter. If its councillors are others, there is no latest until they have started.
+func (r *Reader) Follow(c *charter.Charter) {
+	if c.Version() <= r.version {
+		return
+	}
+	r.version = c.Version()
+	if l := listOf(c); r.bounds == nil || l.version != r.list.version {
+		r.list, r.bounds = l, make([]bounds, len(l.members))
+	}
+}
+
+// NextPoll returns the moment at which a poll is due, which may have passed.
+func (r *Reader) NextPoll(now time.Duration) time.Duration {
+	switch {
+	case r.asked.Round == 0:
+		return now
+	case r.isDemanded:
+		return r.asked.Sent + demandPace
+	}
+	if _, lasts := r.Latest(max(now, r.asked.Sent+r.pace)); lasts {
+		return r.asked.Sent + r.pace
+	}
+	return r.asked.Sent + GatewayPace
+}
+
+// Poll returns a poll and the councillors to send it to, or none if it is not due.
+func (r *Reader) Poll(now time.Duration) (Ask, []charter.ID) {
+	if now < r.NextPoll(now) {
+		return Ask{}, nil
+	}
+	r.asked.Round++
+	r.asked.Sent, r.isDemanded = now, false
+	return r.asked, r.list.members
+}
+
+// Demand makes a poll due soon, and returns its round for [Reader.LatestFrom].
+func (r *Reader) Demand() Round {
+	r.isDemanded = true
+	return r.asked.Round + 1
+}
+
+// Hear takes a councillor's reply. The timer must have been read after it came.
+func (r *Reader) Hear(now time.Duration, from charter.ID, reply Reply) {
+	i := slices.Index(r.list.members, from)
+	if i < 0 || !r.asked.covers(reply.Ask) || reply.State != Serving || reply.List != r.list.version {
+		return
+	}
+	r.bounds[i].add(sample{reply, now})
+}
+
+// covers reports whether a poll can be this one, or an earlier one of the same process.
+func (a Ask) covers(other Ask) bool {
+	return other.Process == a.Process && other.Round <= a.Round && other.Sent <= a.Sent
+}
+
+// Earliest returns a time that the union's has reached, or 0. The reader remembers it, so that it never falls.
+func (r *Reader) Earliest(now time.Duration) reference.Time {
+	r.passed = r.earliest(now)
+	return r.passed
+}
+
+func (r *Reader) earliest(now time.Duration) reference.Time {
+	lowers := make([]reference.Time, 0, usualFirms)
+	for i := range r.bounds {
+		lowers = append(lowers, r.bounds[i].lower(now))
+	}
+	return max(r.passed, r.list.below(lowers))
+}
+
+// Latest returns a time that no machine's earliest has passed, if the reader knows one.
+func (r *Reader) Latest(now time.Duration) (t reference.Time, ok bool) { return r.LatestFrom(now, 0) }
+
+// LatestFrom is Latest by the polls from some round on. No earliest had passed it when that round was demanded, even if this machine's timer has stood still.
+func (r *Reader) LatestFrom(now time.Duration, from Round) (t reference.Time, ok bool) {
+	uppers := make([]reference.Time, 0, usualFirms)
+	for i := range r.bounds {
+		uppers = append(uppers, r.bounds[i].upper(now, from))
+	}
+	// A wide interval counts for nothing, or a rogue in a bare quorum could name any future.
+	if t, ok = r.list.above(uppers); !ok || t > r.earliest(now)+span {
+		return 0, false
+	}
+	return t, true
+}
+
+// UntilPassed returns 0 if earliest has reached t, and otherwise how long to wait before asking again.
+func (r *Reader) UntilPassed(now time.Duration, t reference.Time) time.Duration {
+	return timeToRun(r.Earliest(now), t)
+}
+
+// UntilReached returns 0 if latest has reached t, and otherwise how long to wait before asking again.
+// It reports false if t is so far ahead that no honest machine can have given it.
+func (r *Reader) UntilReached(now time.Duration, t reference.Time) (wait time.Duration, ok bool) {
+	latest, ok := r.Latest(now)
+	if !ok {
+		return GatewayPace, true
+	}
+	return timeToRun(latest, t), t <= latest+span
+}
+
+// timeToRun returns how long a slow bound takes between two times, or the time to a poll that may shorten that.
+func timeToRun(from, to reference.Time) time.Duration {
+	if from >= to {
+		return 0
+	}
+	d := time.Duration(min(to-from, span))
+	return min(d+d/(margin-1)+1, GatewayPace)
+}

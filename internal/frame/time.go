@@ -1,0 +1,58 @@
+package frame
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/internal/clock"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// PollTime sends a reader's poll to the councillors, if one is due.
+func PollTime(r *clock.Reader, now time.Duration, send func(transport.Peer, Frame)) {
+	ask, councillors := r.Poll(now)
+	for _, id := range councillors {
+		send(transport.Peer{Member: id}, &TimeAsk{ask})
+	}
+}
+
+// A TimeAsk polls a councillor for the union's time.
+type TimeAsk struct{ clock.Ask }
+
+func (*TimeAsk) kind() kind { return kindTimeAsk }
+
+func (f *TimeAsk) append(b []byte, _ *coder) []byte { return appendTimeAsk(b, f.Ask) }
+func (f *TimeAsk) read(r *wire.Reader, _ *coder)    { f.Ask = readTimeAsk(r) }
+
+func appendTimeAsk(b []byte, a clock.Ask) []byte {
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, a.Process), uint64(a.Round)), uint64(a.Sent))
+}
+
+func readTimeAsk(r *wire.Reader) clock.Ask {
+	return clock.Ask{Process: r.Uint(), Round: clock.Round(r.Uint()), Sent: time.Duration(r.UintBelow(1 << 63))}
+}
+
+// A Time answers a [TimeAsk].
+type Time struct{ clock.Reply }
+
+func (*Time) kind() kind { return kindTime }
+
+func (f *Time) times() [3]*reference.Time {
+	return [...]*reference.Time{&f.Number, &f.Reserve, &f.Wall}
+}
+
+func (f *Time) append(b []byte, _ *coder) []byte {
+	b = wire.AppendCount(wire.AppendUint(appendTimeAsk(b, f.Ask), uint64(f.State)), f.List)
+	for _, t := range f.times() {
+		b = wire.AppendUint(b, uint64(*t))
+	}
+	return b
+}
+
+func (f *Time) read(r *wire.Reader, _ *coder) {
+	f.Ask, f.State, f.List = readTimeAsk(r), clock.State(r.UintBelow(uint64(clock.Left)+1)), readVersion(r)
+	for _, t := range f.times() {
+		*t = reference.Time(r.UintBelow(uint64(clock.Limit)))
+	}
+}
