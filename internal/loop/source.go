@@ -31,7 +31,8 @@ const (
 	maxCharged = timeSaved / timeShare
 )
 
-// A source is a firm's servers, or its clients, or its pings and its councillor, or all the members that are revoked or evicted.
+// A source is a firm's servers, or its clients, or its pings and its councillor, or its councillor's replies about the time,
+// or all the members that are revoked or evicted.
 type source struct {
 	loop          *Loop
 	events        chan<- Event
@@ -50,6 +51,7 @@ const (
 	fromServers sourceKind = iota
 	fromClients
 	urgent
+	unionTime
 	fromPutOut
 )
 
@@ -65,6 +67,8 @@ func (l *Loop) sourceOf(sender *charter.Member, b []byte) *source {
 		name = sourceName{kind: fromPutOut}
 	case sender.Role == charter.Client:
 		name.kind = fromClients
+	case sender.Role == charter.Councillor && frame.IsTime(b):
+		name.kind = unionTime
 	case l.isServer() && (sender.Role == charter.Councillor || frame.IsPing(b)):
 		name.kind = urgent
 	}
@@ -81,7 +85,7 @@ func (l *Loop) newSource(kind sourceKind) *source {
 		places: make(chan struct{}, placesEach), large: make(chan struct{}, largeEach),
 		decoding: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/processorShare)), decodingLarge: make(chan struct{}, 1),
 	}
-	if kind == urgent {
+	if kind == urgent || kind == unionTime {
 		s.events = l.Urgent
 	}
 	return s
