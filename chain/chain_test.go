@@ -45,10 +45,20 @@ func TestEachStatementOfABatchCanBeShownAlone(t *testing.T) {
 }
 
 func TestNoBitOfAnAuthenticatorCanChange(t *testing.T) {
+	flipEachBit(t, 0)
+	flipEachBit(t, 1<<55)
+}
+
+func flipEachBit(t *testing.T, stamp uint64) {
+	t.Helper()
 	sealer, checker := sealerOf("s1")
 	list := statements("a", 3)
-	genuine := sealer.Seal(chain.Nonce{1}, list).Revealed()[0].Authenticator(1)
+	genuine := sealer.SealAt(stamp, chain.Nonce{1}, list).Revealed()[0].Authenticator(1)
 	encoded := genuine.Append(nil, nil)
+	var same chain.Authenticator
+	if same.Read(wire.NewReader(encoded), nil); same.Seal.Stamp != stamp || same.Check(checker, list[1]) != nil {
+		t.Fatalf("a seal with stamp %d does not survive its encoding", stamp)
+	}
 	for bit := range 8 * len(encoded) {
 		changed := bytes.Clone(encoded)
 		changed[bit/8] ^= 1 << (bit % 8)

@@ -2,16 +2,19 @@
 //
 // A seal is a signature, for [keys.ForSeal], on the hash of
 //
-//	'Z' server incarnation[16] number previous[32] SHA-256(nonce)[32] root[32]
+//	'Z' server incarnation[16] number previous[32] SHA-256(nonce)[32] root[32] [stamp]
 //
 // where root is that of a Merkle tree whose leaves are the statements, and previous is the hash of the seal before,
 // or zeros in an incarnation's first. The server reveals the nonce only once it has synced the batch, and the seal's number with it.
 // So it can sign and send while it syncs, and yet nobody can show that it has stored what it may still lose.
 //
+// The stamp is the latest that the union's time could be when the server sealed. A server that does not know that leaves it out.
+//
 // In the shapes of package wire:
 //
 //	process       = server incarnation[16]
-//	seal          = process number previous[32] (1 nonce[16] | 0 SHA-256(nonce)[32]) signature[64]
+//	seal          = process number previous[32] flags (nonce[16] | SHA-256(nonce)[32]) [stamp] signature[64]
+//	flags         = 1 if the nonce is shown, plus 2 if there is a stamp
 //	authenticator = seal path
 //	head          = seal root[32]
 package chain
@@ -61,12 +64,15 @@ type Seal struct {
 	Process
 	Number    uint64
 	Previous  wire.Hash
+	Stamp     uint64 // zero if there is none
 	Signature keys.Signature
 
 	nonceHash wire.Hash
 	nonce     Nonce
 	synced    bool
 }
+
+const showsNonce, hasStamp = 1, 2
 
 // CommitTo gives a seal that is not yet signed the hash of its nonce.
 func (s *Seal) CommitTo(nonce Nonce) { s.nonceHash = wire.Sum(nonce[:]) }
@@ -86,7 +92,24 @@ func (s *Seal) Synced() bool { return s.synced }
 func (s *Seal) Hash(root wire.Hash) wire.Hash {
 	var buf [160]byte
 	b := wire.AppendUint(s.Process.Append(append(buf[:0], 'Z')), s.Number)
-	return wire.Sum(append(append(append(b, s.Previous[:]...), s.nonceHash[:]...), root[:]...))
+	return wire.Sum(s.appendStamp(append(append(append(b, s.Previous[:]...), s.nonceHash[:]...), root[:]...)))
+}
+
+func (s *Seal) appendStamp(b []byte) []byte {
+	if s.Stamp == 0 {
+		return b
+	}
+	return wire.AppendUint(b, s.Stamp)
+}
+
+func (s *Seal) flags() (f byte) {
+	if s.synced {
+		f |= showsNonce
+	}
+	if s.Stamp != 0 {
+		f |= hasStamp
+	}
+	return f
 }
 
 // Check returns an error unless the seal is a server's on that root.
@@ -103,23 +126,29 @@ func (s *Seal) Check(c *charter.Checker, root wire.Hash) error {
 // Append appends the seal's encoding.
 func (s *Seal) Append(b []byte) []byte {
 	b = append(wire.AppendUint(s.Process.Append(b), s.Number), s.Previous[:]...)
-	if b = wire.AppendBool(b, s.synced); s.synced {
+	if b = append(b, s.flags()); s.synced {
 		b = append(b, s.nonce[:]...)
 	} else {
 		b = append(b, s.nonceHash[:]...)
 	}
-	return append(b, s.Signature[:]...)
+	return append(s.appendStamp(b), s.Signature[:]...)
 }
 
 // Read decodes the seal.
 func (s *Seal) Read(r *wire.Reader) {
 	s.Process.Read(r)
 	s.Number, s.Previous = r.Uint(), r.Hash()
-	if s.synced = r.Bool(); s.synced {
+	flags := r.UintBelow(4)
+	if s.synced = flags&showsNonce != 0; s.synced {
 		r.Fill(s.nonce[:])
 		s.nonceHash = wire.Sum(s.nonce[:])
 	} else {
 		s.nonceHash = r.Hash()
+	}
+	if s.Stamp = 0; flags&hasStamp != 0 {
+		if s.Stamp = r.Uint(); s.Stamp == 0 {
+			r.Fail("a stamp of zero")
+		}
 	}
 	r.Fill(s.Signature[:])
 }

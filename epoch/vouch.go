@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"errors"
+	"slices"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -168,6 +169,19 @@ func (v *Vouches) Of(e *Epoch) bool {
 // Synced reports whether all three members have synced the entry, so that every later base holds it.
 // An entry of reads alone may have a receipt without that.
 func (v *Vouches) Synced() bool { return v[0].NeedsNonce && v[1].NeedsNonce && v[2].NeedsNonce }
+
+// Stamp returns a time that is no earlier than some honest member's stamp, or zero if the seals show none.
+//
+// That is the middle one of three, since a rogue can choose the lowest or the highest. Of two it is the higher, since the lower may be the rogue's.
+// So a rogue that leaves out its stamp only chooses between the honest ones. One stamp alone shows nothing.
+func (v *Vouches) Stamp() uint64 {
+	stamps := [...]uint64{v[0].By.Seal.Stamp, v[1].By.Seal.Stamp, v[2].By.Seal.Stamp}
+	slices.Sort(stamps[:])
+	if stamps[0] == 0 && stamps[1] != 0 {
+		return stamps[2]
+	}
+	return stamps[1]
+}
 
 // Append appends the encoding of vouches that agree.
 func (v *Vouches) Append(b []byte, t *chain.Table) []byte {

@@ -28,9 +28,14 @@ func NewSealer(signer charter.Signer, incarnation chain.Incarnation, first uint6
 // Next returns the number of the next seal.
 func (s *Sealer) Next() uint64 { return s.next }
 
-// Seal signs one or more lists of statements, none of them empty, and returns a parcel for each.
-// The nonce must be secret and random. The parcels do not show it until they are revealed.
+// Seal is SealAt with no stamp.
 func (s *Sealer) Seal(nonce chain.Nonce, lists ...[][]byte) *Batch {
+	return s.SealAt(0, nonce, lists...)
+}
+
+// SealAt signs one or more lists of statements, none of them empty, and returns a parcel for each.
+// The nonce must be secret and random. The parcels do not show it until they are revealed.
+func (s *Sealer) SealAt(stamp uint64, nonce chain.Nonce, lists ...[][]byte) *Batch {
 	b := &Batch{Parcels: make([]Parcel, len(lists)), nonce: nonce}
 	roots := make([]wire.Hash, len(lists))
 	for i := range b.Parcels {
@@ -39,7 +44,7 @@ func (s *Sealer) Seal(nonce chain.Nonce, lists ...[][]byte) *Batch {
 		roots[i] = p.build().Root()
 	}
 	top := merkle.NewTree(roots)
-	seal := &chain.Seal{Process: s.process, Number: s.next, Previous: s.previous}
+	seal := &chain.Seal{Process: s.process, Number: s.next, Previous: s.previous, Stamp: stamp}
 	seal.CommitTo(nonce)
 	s.next, s.previous = s.next+1, seal.Hash(top.Root())
 	seal.Signature = s.signer.Sign(keys.ForSeal, s.previous)
