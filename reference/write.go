@@ -81,7 +81,6 @@ func (m *Machine) apply(w write) decision {
 	key := RecordKey(w.Key)
 	old, err := ParseKeyState(m.state.get(key))
 	m.state.fail(err)
-	w.outcome.IsUnsound = w.outcome.IsUnsound || old.Mode != Free
 	d := decision{status: OK}
 	if old.Exists() {
 		d.before = old.Revision

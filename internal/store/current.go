@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"unsafe"
@@ -40,20 +41,32 @@ func (c *Copy) Current(key []byte) *Current {
 	return found
 }
 
-// forgetCurrents takes out of the cache each record that an entry may have changed or locked.
-func (c *Copy) forgetCurrents(e *reference.Entry, o *reference.Outcome) {
-	forget := func(key []byte) { c.store.currents.Remove(c.currentKey(reference.RecordKey(key))) }
-	for i := range o.Changes {
-		forget(o.Changes[i].Key)
+// entryEdits are those of one entry that has been run.
+type entryEdits struct {
+	index uint64
+	list  []reference.Edit
+}
+
+// noteEdits follows each entry. Direct reads learn what it has done only from its edits, so they agree with the trie in any state.
+func (c *Copy) noteEdits(o *reference.Outcome) {
+	for _, edit := range o.Edits {
+		c.store.currents.Remove(c.currentKey(edit.Key))
 	}
-	for _, p := range o.Prepared {
-		for _, need := range e.Requests[p.Position].Step.Txn.Needs(c.store.checker.Charter(), c.shard) {
-			forget(need.Key)
-		}
+	if len(o.Edits) > 0 {
+		c.open.edits = append(c.open.edits, entryEdits{o.Point.Index, o.Edits})
 	}
-	if o.IsUnsound {
-		c.forgetAllCurrents()
+}
+
+// editsOf returns those of an entry, unless it has been stored.
+func (c *Copy) editsOf(index uint64) []reference.Edit {
+	s := &c.open
+	if i := slices.IndexFunc(c.closed, func(s *segment) bool { return s.root.Index >= index }); i >= 0 {
+		s = c.closed[i]
 	}
+	if i, found := slices.BinarySearchFunc(s.edits, index, func(e entryEdits, index uint64) int { return cmp.Compare(e.index, index) }); found {
+		return s.edits[i].list
+	}
+	return nil
 }
 
 func (c *Copy) forgetAllCurrents() {
@@ -71,19 +84,18 @@ func (c *Copy) Before(later *Current) (reference.Point, *Current) {
 	if !c.openMachine() || c.machine.HasLocks() || later.Index <= max(c.plainFrom, c.stored.Index) {
 		return reference.Point{}, nil
 	}
-	old := &later.Record
-	for old.Index == later.Index {
-		v := c.newVersions[old.History]
-		if v == nil || reference.RecordKey(v.key) != later.key { // the record is from a false state root
-			return reference.Point{}, nil
-		}
-		old = &v.replaces
+	edits := c.editsOf(later.Index)
+	i := slices.IndexFunc(edits, func(e reference.Edit) bool { return e.Key == later.key })
+	if i < 0 {
+		return reference.Point{}, nil
 	}
+	old, err := reference.ParseKeyState(edits[i].Before)
 	at, isHere := c.PointAt(later.Index - 1)
-	if !isHere {
-		return at, nil
+	leadsBack := old.Index < later.Index // or a caller could step back for ever
+	if err != nil || old.IsPending() || !isHere || !leadsBack {
+		return reference.Point{}, nil
 	}
-	c.store.current = Current{later.key, epoch.RecordHash(old), *old}
+	c.store.current = Current{later.key, epoch.RecordHash(&old.Record), old.Record}
 	return at, &c.store.current
 }
 
