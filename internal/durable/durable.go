@@ -6,6 +6,7 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -21,12 +22,17 @@ var sync = (*os.File).Sync
 
 // WriteFile makes or replaces a file, whole or not at all. It gets exactly the mode perm.
 func WriteFile(path string, content []byte, perm fs.FileMode) error {
+	return StreamFile(path, writing(content), perm)
+}
+
+// StreamFile is [WriteFile] for content that need not fit in memory.
+func StreamFile(path string, write func(io.Writer) error, perm fs.FileMode) error {
 	f, err := os.CreateTemp(filepath.Dir(path), TempPrefix+"*")
 	if err != nil {
 		// The temporary name would mean nothing to whoever reads the error.
 		return &fs.PathError{Op: "create", Path: path, Err: errors.Unwrap(err)}
 	}
-	err = errors.Join(f.Chmod(perm), finish(f, content))
+	err = errors.Join(f.Chmod(perm), finish(f, write))
 	if err == nil {
 		err = os.Rename(f.Name(), path)
 	}
@@ -42,7 +48,7 @@ func CreateFile(path string, content []byte, perm fs.FileMode) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(finish(f, content), SyncDir(filepath.Dir(path))); err != nil {
+	if err := errors.Join(finish(f, writing(content)), SyncDir(filepath.Dir(path))); err != nil {
 		// Half a file would only make the next attempt fail too.
 		return errors.Join(err, os.Remove(path))
 	}
@@ -50,9 +56,15 @@ func CreateFile(path string, content []byte, perm fs.FileMode) error {
 }
 
 // finish writes a file's content, syncs it and closes it.
-func finish(f *os.File, content []byte) error {
-	_, err := f.Write(content)
-	return errors.Join(err, sync(f), f.Close())
+func finish(f *os.File, write func(io.Writer) error) error {
+	return errors.Join(write(f), sync(f), f.Close())
+}
+
+func writing(content []byte) func(io.Writer) error {
+	return func(w io.Writer) error {
+		_, err := w.Write(content)
+		return err
+	}
 }
 
 // Rename renames a file or folder, whose content the caller has synced.
