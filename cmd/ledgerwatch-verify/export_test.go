@@ -32,6 +32,13 @@ func TestExports(t *testing.T) {
 	must(g.Export(ctx, transfer.ExportOptions{Path: "thursday", Since: "wednesday"}))
 	must(c.Delete(ctx, []byte("a/1")))
 	must(g.Export(ctx, transfer.ExportOptions{Path: "friday", Since: "thursday"}))
+	for key, balance := range map[string]string{"n/mint": "-1000000000000000000", "n/x": "999999999999999963", "n/y": "37"} {
+		must(c.Put(ctx, []byte(key), []byte(balance)))
+	}
+	must(g.Export(ctx, transfer.ExportOptions{Path: "balanced", Prefix: []byte("n/")}))
+	must(c.Delete(ctx, []byte("n/mint")))
+	must(c.Put(ctx, []byte("n/y"), []byte("9223372036854775807")))
+	must(g.Export(ctx, transfer.ExportOptions{Path: "huge", Since: "balanced"}))
 	monday := must(os.ReadFile("monday"))
 	for name, content := range map[string][]byte{"charter": u.Charter.File(), "cut": monday[:len(monday)-40], "ours": []byte("monday morning")} {
 		must(name, os.WriteFile(name, content, 0o600))
@@ -52,10 +59,19 @@ func TestExports(t *testing.T) {
 		{"monday wednesday", exitInvalid, "does not continue"},
 		{"cut", exitInvalid, "cut short"},
 		{"tuesday --records", exitNoVerdict, "a full export"},
+		{"huge --sum", exitNoVerdict, "a full export"},
+		{"monday --sum", exitNoVerdict, `key "a/1"`},
+		{"balanced --sum --records", exitNoVerdict, "Usage"},
 	} {
 		var said strings.Builder
 		if exit := run(strings.Fields("--charter charter "+c.line), &said, &said); exit != c.exit || !strings.Contains(said.String(), c.says) {
 			t.Errorf("%s: exit %d, want %d and %q in:\n%s", c.line, exit, c.exit, c.says, &said)
+		}
+	}
+	for files, want := range map[string]string{"balanced": "0\n", "balanced huge": "10223372036854775770\n", "monday": "", "cut": ""} {
+		var printed strings.Builder
+		if run(strings.Fields("--charter charter --sum "+files), &printed, io.Discard); printed.String() != want {
+			t.Errorf("the sum of %s is %q, want %q", files, &printed, want)
 		}
 	}
 	for files, want := range map[string]string{

@@ -19,7 +19,7 @@ import (
 const usage = `Usage: ledgerwatch-verify --charter FILE [--json] EVIDENCE [ANSWER]
        ledgerwatch-verify --charter FILE [--json] [--value FILE] RECEIPT
        ledgerwatch-verify --charter FILE [--json] [--value FILE] HISTORY [PAGE...]
-       ledgerwatch-verify --charter FILE [--json] [--records] [--key KEY [--value FILE]] EXPORT...
+       ledgerwatch-verify --charter FILE [--json] [--records | --sum] [--key KEY [--value FILE]] EXPORT...
        ledgerwatch-verify --version
 
 Says who did what, from the union's charter and the evidence alone. EVIDENCE is
@@ -31,7 +31,8 @@ before it. With --value, it also says which versions had that file's bytes.
 
 Each EXPORT continues the one before it. --key lists one key's versions in them.
 --records prints each record that existed at the last one's revision, as a line of
-JSON, if all are genuine. The verdict then goes to standard error.
+JSON, if all are genuine. --sum prints only the exact sum of their values, which
+must all be whole numbers. With either, the verdict goes to standard error.
 
 Exit status:
   0  guilt is proven, and the server is named
@@ -53,8 +54,10 @@ func run(args []string, stdout, stderr io.Writer) int {
 	// JSON can be parsed. Off by default, as people read the verdicts. Give it in scripts. Nothing was measured, and it has no journal
 	// entry.
 	asJSON := flags.Bool("json", false, "")
-	// The records can be added up by jq. Off by default, as it reads each export twice. Nothing was measured, and it has no journal entry.
+	// These give an auditor the records, or their total. Off by default, as they read each export twice. Give one to check the books.
+	// Nothing was measured (journal/exact-text-and-sums.md).
 	records := flags.Bool("records", false, "")
+	sum := flags.Bool("sum", false, "")
 	version := flags.Bool("version", false, "")
 	var paths []string
 	for { // package flag stops at the first file, but flags may follow it
@@ -70,18 +73,22 @@ func run(args []string, stdout, stderr io.Writer) int {
 		fmt.Fprintln(stdout, "ledgerwatch-verify", program.This())
 		return exitNoVerdict
 	}
-	if *charterPath == "" || len(paths) == 0 {
+	if *charterPath == "" || len(paths) == 0 || *records && *sum {
 		flags.Usage()
 		return exitNoVerdict
 	}
 
 	r := verify(*charterPath, paths, *key, *valuePath)
-	if *records && (r.Exit == exitGenuine || r.Exit == exitGuilty) {
-		if err := printRecords(stdout, *charterPath, paths, r.Exports); err != nil {
-			r = noVerdict(err)
+	if *records || *sum {
+		show := series.printRecords
+		if *sum {
+			show = series.printSum
 		}
-	}
-	if *records {
+		if r.Exit == exitGenuine || r.Exit == exitGuilty {
+			if err := show(series{*charterPath, paths, r.Exports}, stdout); err != nil {
+				r = noVerdict(err)
+			}
+		}
 		stdout = stderr
 	}
 	switch {

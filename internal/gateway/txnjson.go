@@ -7,10 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"regexp"
 	"strconv"
-	"strings"
-	"unicode/utf8"
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/strictjson"
@@ -58,18 +55,11 @@ type (
 	decimal struct{ number *int64 }
 )
 
-// wholeEscapes matches the escapes of a backslash and of a surrogate pair. A surrogate that is left without those
-// stands alone, and the decoder would silently turn it into U+FFFD.
-var wholeEscapes, surrogate = regexp.MustCompile(`(?i)\\\\|\\ud[89ab]..\\ud[c-f]..`), regexp.MustCompile(`(?i)\\ud[89a-f]`)
-
 // UnmarshalJSON implements [json.Unmarshaler].
 func (p *plain) UnmarshalJSON(b []byte) error {
 	var text string
 	if b[0] != '"' || json.Unmarshal(b, &text) != nil {
 		return fmt.Errorf("%.40s is not a string: keys, values, amounts and revisions all go in double quotes", b)
-	}
-	if strings.ContainsRune(text, utf8.RuneError) && surrogate.Match(wholeEscapes.ReplaceAll(b, nil)) {
-		return fmt.Errorf("%.40s has half of a surrogate pair, which is no text: give such bytes in base64", b)
 	}
 	p.bytes = append([]byte{}, text...)
 	return nil

@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"quayside.example/ledgerwatch/internal/textfile"
@@ -55,20 +57,50 @@ func (s *scan) checkSyntax() error {
 	for at := 0; at < len(s.text); {
 		r, size := utf8.DecodeRune(s.text[at:])
 		if r == utf8.RuneError && size == 1 || r == 0 {
-			return s.errorAt(at, "this is not UTF-8 text: save the file as UTF-8")
+			return s.errorAt(at, "this is not UTF-8 text, or a character is cut in half: save the file as UTF-8")
 		}
 		at += size
 	}
 	// Only the syntax can be at fault, as it is checked before the type is looked at.
 	syntax, bad := errors.AsType[*json.SyntaxError](json.Unmarshal(s.text, new(struct{})))
 	if !bad {
-		return nil
+		return s.checkEscapes()
 	}
 	at := max(int(syntax.Offset)-1, 0)
 	if r, size := utf8.DecodeRune(s.text[at:]); size > 1 { // the decoder would name its first byte
 		return s.errorAt(at, "%#U does not belong here: use plain quotes and spaces", r)
 	}
 	return s.errorAt(at, "%w", syntax)
+}
+
+// checkEscapes refuses half of a surrogate pair, which the decoder would silently replace. The text must be valid JSON.
+func (s *scan) checkEscapes() error {
+	const size = len(`\u0000`)
+	for rest := s.text; ; {
+		at := bytes.IndexByte(rest, '\\')
+		if at < 0 {
+			return nil
+		}
+		rest = rest[at:]
+		switch unit := escapedUnit(rest); {
+		case !utf16.IsSurrogate(unit):
+			rest = rest[len(`\\`):]
+		case utf16.DecodeRune(unit, escapedUnit(rest[size:])) != utf8.RuneError:
+			rest = rest[2*size:]
+		default:
+			return s.errorAt(len(s.text)-len(rest), "%s is half of a surrogate pair, and no character: give bytes that are not text in base64", rest[:size])
+		}
+	}
+}
+
+// escapedUnit returns the value of the \u escape with which valid JSON goes on, or 0 if it goes on otherwise.
+func escapedUnit(text []byte) rune {
+	digits, ok := bytes.CutPrefix(text, []byte(`\u`))
+	if !ok {
+		return 0
+	}
+	unit, _ := strconv.ParseUint(string(digits[:4]), 16, 16)
+	return rune(unit)
 }
 
 // next returns the offset at which the next token starts.

@@ -11,13 +11,13 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/strictjson"
+	"quayside.example/ledgerwatch/internal/textfile"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -103,9 +103,6 @@ func writeLines(w io.Writer, r *export.Reader, origin *export.Origin) error {
 	return out.Encode(line{End: true})
 }
 
-// escapes matches each escape in JSON. Its group is half of a surrogate pair, which the decoder would silently replace.
-var escapes = regexp.MustCompile(`\\(?i:ud[89ab]..\\ud[c-f]..|(ud[89a-f]..)|.)`)
-
 func parseLine(text []byte) (*line, error) {
 	l := new(line)
 	if err := strictjson.Decode(text, l, strictjson.Bounds{Others: evidence.MaxPage}); err != nil {
@@ -115,17 +112,12 @@ func parseLine(text []byte) (*line, error) {
 		}
 		return nil, errors.New(reason)
 	}
-	for _, match := range escapes.FindAllSubmatch(text, -1) {
-		if match[1] != nil {
-			return nil, fmt.Errorf("%s is no character: give bytes that are not text in base64", match[0])
-		}
-	}
 	return l, l.check()
 }
 
 // readLines gives the lines that are of keys, and returns the file's origin, which is zero if it has none.
 func readLines(from io.Reader, take func(*line) error) (origin export.Origin, err error) {
-	in := bufio.NewScanner(transform.NewReader(from, unicode.BOMOverride(transform.Nop)))
+	in := bufio.NewScanner(transform.NewReader(from, textfile.NewDecoder()))
 	in.Buffer(nil, maxLine)
 	var last *line
 	number := 1

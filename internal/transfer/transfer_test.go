@@ -299,6 +299,7 @@ func TestABadFileWritesNothing(t *testing.T) {
 		`{"key": "x", "value": 7}`:                 "must be",
 		`{"key": "x", "vaule": "v"}`:               "unknown field",
 		`{"key": "x", "value": "a", "value": "b"}`: "repeated",
+		"\xff\xfe\"\x00\x3d\xd8\"\x00":             "cut in half",
 		`{"key": "x", "value": "\ud800"}`:          "no character",
 		"{\"key\": \"x\", \"value\": \"\xe9\"}":    "UTF-8",
 		`{"key": "", "value": "v"}`:                "0 bytes",
