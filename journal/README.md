@@ -168,6 +168,8 @@ But two signatures of three are not final, and the patches for that never conver
 - [no-fix-arguments.md](no-fix-arguments.md): which arguments that no fix is possible stood a review, and which did not.
 - [four-tests-that-were-eased.md](four-tests-that-were-eased.md): what was restored of K33, K39, K42 and K43, and why the rest cannot be.
 - [documents-that-disagreed.md](documents-that-disagreed.md): how each of fifteen disagreements was settled.
+- [exact-text-and-sums.md](exact-text-and-sums.md): malformed text is refused, and the verifier adds up the books.
+- [asking-about-restores.md](asking-about-restores.md): a succession asks which restore took effect.
 
 ## Bugs
 
