@@ -1,6 +1,6 @@
 # L1521: restoring a backup from before a lossy `recover` brings given-up writes back
 
-> **Current.** Fixed within `retention`, for a `recover` and for a successor whose disks know of the restore. No fix is possible once the older values have expired.
+> **Partly superseded** by [asking-about-restores.md](asking-about-restores.md): the bug is mended.
 
 **Found by** the project's own scenarios and simulator.
 

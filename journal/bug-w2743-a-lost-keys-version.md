@@ -18,4 +18,4 @@ It is refused as invalid if the version matches or is compared with a bound, and
 
 **Cost.** For good, a bare guard on the version of any newer key of that shard is refused, since each may have had a lost life. Other such guards take a further read. A `recover` that was never used counts too, [once a later one has been](bug-h3523-a-voided-restore-refuses-guards.md).
 
-**Tests.** `TestNoGuardHoldsOnTheVersionOfAKeyThatARestoreHasLostWhole`, `TestVersionsOfAKeyThatARestoreHasKeptAreStillCompared` and `TestVersionsAreComparedInASuccessorThatHasLostNothing`.
+**Tests.** `TestNoGuardHoldsOnTheVersionOfAKeyThatARestoreHasLostWhole`, `TestVersionsOfAKeyThatARestoreHasKeptAreStillCompared` and `TestAGuardOnANewKeyNamesARevisionInEverySuccessor`.
