@@ -1157,6 +1157,7 @@ These describe code that has gone. A bug that one calls open was open at 700a3bc
 
 **Shared rules, and smaller mends**
 
+- [salvage.md](salvage.md): a late disk's writes go into a file, and why the copy still waits for others to hold the shard (L3323, H462).
 - [limits-reviewed.md](limits-reviewed.md): which limits of the threat model were bugs, why the others stay, and where each figure was measured.
 - [checks-before-publishing.md](checks-before-publishing.md): late waivers, and evictions of a needed copy, are refused before they spread.
 - [crawling-witness.md](crawling-witness.md): it asks for the feed from before a checkpoint whose signature it lacks.

@@ -14,7 +14,10 @@ import (
 )
 
 func salvageCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "salvage", Short: "Read, repeat and sign off the writes that a recovery has given up"}
+	cmd := &cobra.Command{
+		Use: "salvage", Short: "Read, repeat and sign off the writes that a recovery has given up", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
 	cmd.AddCommand(salvageShowCommand(), salvageApplyCommand(), salvageSignOffCommand())
 	return cmd
 }

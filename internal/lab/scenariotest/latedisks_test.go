@@ -192,7 +192,7 @@ func TestAStandInsLedgerOutlastsALateEraAndRestarts(t *testing.T) {
 		s.Kill(c)
 		s.put(alice, "k", "new")
 		s.Wait(2 * second)
-		s.put(alice, "last", "with no stored receipt")
+		s.put(alice, "last", "acked")
 		s.Kill(a, b, x)
 		s.Start(c)
 		s.wipe(a, b)
@@ -204,11 +204,7 @@ func TestAStandInsLedgerOutlastsALateEraAndRestarts(t *testing.T) {
 			s.Kill(id)
 			s.Start(id)
 		}
-		s.must(bob, get("k"))
-		s.Wait(10 * second)
-		s.applySalvage()
-		s.expect(bob, "k", "new")
-		s.expect(bob, "last", "with no stored receipt")
+		s.expectNothingLost()
 	}, seeds...)
 }
 

@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/recovery/salvage"
 	"quayside.example/ledgerwatch/internal/session"
@@ -37,6 +38,14 @@ func (s *scene) listedFiles(only ...charter.ID) (files []*salvage.File) {
 
 func (s *scene) hasSalvaged(id charter.ID) bool {
 	return slices.ContainsFunc(s.listedFiles(id), func(f *salvage.File) bool { return len(f.Writes) > 0 })
+}
+
+func (s *scene) listsValue(id charter.ID, value string) bool {
+	return s.lists(id, func(w salvage.Lost) bool { return string(w.Value) == value })
+}
+
+func (s *scene) lists(id charter.ID, isWanted func(salvage.Lost) bool) bool {
+	return slices.ContainsFunc(s.listedFiles(id), func(f *salvage.File) bool { return slices.ContainsFunc(f.Writes, isWanted) })
 }
 
 // isReported says whether `status` shows that a server has writes which the shard lacks: in a frozen copy, or already in a file.
@@ -86,6 +95,7 @@ func TestApplyRepeatsOnlyWhatIsSafe(t *testing.T) {
 				late = s.backUpLongAfter(1)
 			}
 		})
+		s.expect(bob, "k", "old")
 		s.put(bob, "changed", "since")
 		s.put(bob, "made and deleted", "since")
 		s.must(bob, session.Op{Kind: reference.Delete, Key: []byte("made and deleted")})
@@ -133,5 +143,20 @@ func TestDamagedAndForgedSalvageFilesAreRefused(t *testing.T) {
 		if _, err := salvage.Read(checker, append(forged, signature[:]...)); !errors.Is(err, salvage.ErrForged) {
 			s.Fatalf("an invented value gives %v", err)
 		}
+	})
+}
+
+// keepsWrite reports whether a server has the entry of a write in its copy, or in a file that it lists.
+func (s *scene) keepsWrite(id charter.ID, written reference.Point) bool {
+	return s.storedCopy(id).Find(written) != nil || s.lists(id, func(w salvage.Lost) bool { return w.Index == written.Index })
+}
+
+// keepCopiesFrozen loses every answer by which a frozen copy would learn that others hold the shard.
+func (s *scene) keepCopiesFrozen() {
+	s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+		if status, ok := f.(*frame.Status); ok && status.Asked == 0 && status.Holds != nil {
+			return nil
+		}
+		return f
 	})
 }
