@@ -1,5 +1,7 @@
 # Salvage: a late disk's writes go into a file
 
+> **Current.**
+
 ## The problem
 
 A disk can always arrive a moment after a restore is decided. L3323 was one case: a stand-in starts as the council certifies the era, which then serves without its writes.
@@ -28,6 +30,8 @@ Unconfirmed writes are repeated: servers store receipts late, so the last acknow
 ## What went wrong
 
 The answers about holders were first told from a census's by a zero clock alone. A rogue's answer with no clock then held a restore up for ever (`TestAnEarlierTailIsNoBaseOnceTheEpochHasAReceipt`).
+
+The cut was first bounded by the present epoch's base. A stand-in that had missed a survivor's `recover` then deleted a lost write below that base, with no file (`TestALateStandInFillsOnlyOverWhatWasKept`). Now only a restore in the charter narrows the file.
 
 ## What is left
 

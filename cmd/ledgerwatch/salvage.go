@@ -129,7 +129,18 @@ func salvageApplyCommand() *cobra.Command {
 		Use: "apply --charter FILE --key FILE SALVAGE_FILE...", Short: "Repeat the lost puts and deletes whose keys are unchanged since", Args: cobra.MinimumNArgs(1),
 		Long: `Give all of a shard's files together, from every firm, so that each key gets its last write.
 The client must be able to read and write the keys, and becomes their writer. It is safe to run this again.
-The exit status is 1 if any key needs a person: adds and transactions are never repeated.`,
+
+  repeated     the key's last lost put or delete, confirmed or not, is done again
+  served       the key has that value, or a later one that was kept
+  no effect    the key's requests had changed nothing
+
+The others need a person, and make the exit status 1:
+
+  conflict     the key has changed since the base
+  add          an add was lost
+  transaction  a part of one was lost; "torn" shows what other shards have kept
+  doubtful     the server had not run the request, which may have failed its condition or been a retry
+  denied       its writer, or this client, may not write the key`,
 	})
 	m := memberFlags(cmd, charter.Client)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {

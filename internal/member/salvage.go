@@ -27,9 +27,9 @@ const (
 	salvageRetry      = time.Minute
 )
 
-// keptIn returns the index through which the copy's ledger is taken to be part of a later epoch's. It errs low, as the charter does not say which restores took effect.
-func (m *Member) keptIn(e *epoch.Epoch) uint64 {
-	union, own := m.srv.Checker.Charter().At(e.Era), ranking.Rank{Era: m.provenEra, Point: m.copy.Head()}
+// keptIn returns the index through which the copy's ledger is taken to be part of a later era's. It errs low, as the charter does not say which restores took effect.
+func (m *Member) keptIn(era int) uint64 {
+	union, own := m.srv.Checker.Charter().At(era), ranking.Rank{Era: m.provenEra, Point: m.copy.Head()}
 	var in uint64
 	for _, proof := range [...][]byte{m.copy.Final().Proof, m.copy.Held().Proof} {
 		if served := ranking.EpochOf(proof); served.Era == own.Era {
@@ -39,7 +39,22 @@ func (m *Member) keptIn(e *epoch.Epoch) uint64 {
 	if slices.ContainsFunc(ranking.Rivals(union, m.shard, own, in), func(p reference.Point) bool { return !m.copy.Has(p) }) {
 		own.Era, in = 0, 0 // two branches share at least what every restore has kept
 	}
-	return min(ranking.Kept(union, m.shard, own, in), e.Base.Index)
+	return ranking.Kept(union, m.shard, own, in)
+}
+
+// hasPartedAt reports whether a restore at an index explains why the copy does not fit. If not, any of its writes may be lost.
+// That is so too if it has missed a survivor's `recover`, whose base the charter does not have.
+func (m *Member) hasPartedAt(kept uint64) bool {
+	for era := m.provenEra + 1; era <= m.epoch.Era; era++ {
+		if r := m.srv.Checker.Charter().Recovery(m.shard, era); r != nil && r.Survivor != 0 {
+			return false
+		}
+	}
+	if m.state == Frozen {
+		return kept < m.copy.Head().Index
+	}
+	next, ok := m.copy.FinalAfter(kept) // the ledger's head may be of the present era
+	return kept < m.copy.Ran().Index || ok && eraOf(next) <= m.provenEra
 }
 
 // salvageTail is called before the copy gives up entries for the first epoch that it knows of an era.
@@ -48,7 +63,7 @@ func (m *Member) salvageTail(e *epoch.Epoch) {
 	if m.copy.Diverged() || m.state == Frozen && !m.begins(e) || m.copy.HeldIndex() > e.Base.Index {
 		return // it gives up nothing yet
 	}
-	if err := m.srv.Salvage(m.shard, e.Era, m.keptIn(e)); err != nil {
+	if err := m.srv.Salvage(m.shard, e.Era, min(m.keptIn(e.Era), e.Base.Index)); err != nil {
 		m.srv.Fail(err)
 	}
 }
@@ -57,9 +72,8 @@ func (m *Member) salvageTail(e *epoch.Epoch) {
 func (m *Member) salvageAndRefill(isWhole bool) {
 	for m.state == Frozen && m.runNext() != nil { // so that the file shows what each request did
 	}
-	kept := m.keptIn(&m.epoch.Epoch)
-	isUnexplained := kept >= m.copy.Head().Index || !m.filler.isUnproven() || m.state != Frozen && m.copy.Ran().Index > 0 && kept >= m.copy.Ran().Index
-	if isWhole || isUnexplained {
+	kept := m.keptIn(m.epoch.Era)
+	if isWhole || !m.hasPartedAt(kept) {
 		kept = 0
 	}
 	if err := m.srv.Salvage(m.shard, m.epoch.Era, kept); err != nil {

@@ -89,6 +89,7 @@ func TestApplyRepeatsOnlyWhatIsSafe(t *testing.T) {
 				s.put(alice, key, "first")
 				s.put(alice, key, "lost")
 			}
+			s.mustCommit(session.Txn{Then: []session.Action{addOne("sum"), {Kind: reference.Put, Key: []byte("part"), Value: []byte("lost")}}})
 			s.must(alice, swap("k", 1, "refused"))
 			s.must(alice, session.Op{Kind: reference.Delete, Key: []byte("deleted")})
 			if late = s.backUpAfter(1); s.seed%4 >= 2 {
@@ -101,7 +102,7 @@ func TestApplyRepeatsOnlyWhatIsSafe(t *testing.T) {
 		s.must(bob, session.Op{Kind: reference.Delete, Key: []byte("made and deleted")})
 		s.StartOn(c, late)
 		s.expectFrozen(c)
-		want := map[string]salvage.Verdict{"changed": salvage.Conflict, "made and deleted": salvage.Conflict}
+		want := map[string]salvage.Verdict{"changed": salvage.Conflict, "made and deleted": salvage.Conflict, "sum": salvage.Add, "part": salvage.Transaction}
 		for _, verdict := range []salvage.Verdict{salvage.Repeated, salvage.Served} {
 			want["k"], want["deleted"], want["another"] = verdict, verdict, verdict
 			if got := s.applySalvage(); !maps.Equal(got, want) {
