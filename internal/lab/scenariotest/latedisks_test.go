@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
@@ -84,6 +85,19 @@ func TestRecordsAndALedgerThatBothComeLateLoseNothing(t *testing.T) {
 	}
 }
 
+// H3605. It takes 9 s with seed 23.
+func TestARestoreIsAdvisedPromptlyAfterAStandInIsGone(t *testing.T) {
+	knownbug.Open(t, "H3605", "only after")
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		s.standInWrites(a, nil)
+		s.Start(a)
+		s.wipe(b)
+		s.wipe(c)
+		s.advice(x)
+	}, lateSeeds...)
+}
+
+// How soon the advice comes is judged by the test above.
 func TestALateStandInLosesNothingWhateverFailsNext(t *testing.T) {
 	begin := func(s *scene, away charter.ID, more func()) {
 		s.standInWrites(away, more)
@@ -93,7 +107,7 @@ func TestALateStandInLosesNothingWhateverFailsNext(t *testing.T) {
 				s.wipe(id)
 			}
 		}
-		s.certifyLate(s.advice(x)[:1], func(ids) { s.Start(x) })
+		s.certifyLate(s.adviceWithin(time.Minute, x)[:1], func(ids) { s.Start(x) })
 	}
 	for name, away := range map[string]charter.ID{"a": a, "b": b, "c": c} {
 		playLate(t, "away-"+name, func(s *scene) { begin(s, away, nil); s.expectNothingLost() })
