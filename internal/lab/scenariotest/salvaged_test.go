@@ -83,13 +83,16 @@ func TestApplyRepeatsOnlyWhatIsSafe(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
 		var late *disk.Memory
 		s.put(alice, "deleted", "old")
+		s.put(alice, "sum", "0")
 		s.Wait(3 * second)
 		s.loseAllSince(func() {
 			for _, key := range []string{"k", "changed", "made and deleted"} {
 				s.put(alice, key, "first")
 				s.put(alice, key, "lost")
 			}
-			s.mustCommit(session.Txn{Then: []session.Action{addOne("sum"), {Kind: reference.Put, Key: []byte("part"), Value: []byte("lost")}}})
+			if _, err := s.beginTxn(session.Txn{Then: []session.Action{addOne("sum"), {Kind: reference.Put, Key: []byte("part"), Value: []byte("lost")}}})(); err != nil {
+				s.Fatal(err)
+			}
 			s.must(alice, swap("k", 1, "refused"))
 			s.must(alice, session.Op{Kind: reference.Delete, Key: []byte("deleted")})
 			if late = s.backUpAfter(1); s.seed%4 >= 2 {
