@@ -56,12 +56,6 @@ func (h *Header) append(b []byte) []byte {
 	return wire.AppendUint(wire.AppendUint(b, h.Ran), h.Time)
 }
 
-func (h *Header) read(r *wire.Reader) {
-	h.Union, h.Server = r.Hash(), charter.ID(r.Uint32())
-	h.Cut = Cut{charter.Shard(r.Uint32()), int(r.Uint32()), r.Uint()}
-	h.Ran, h.Time = r.Uint(), reference.Time(r.UintBelow(reference.EndOfTime))
-}
-
 // writtenKeys returns the keys, of any shard, that a request may change.
 func writtenKeys(q *reference.Request) (keys [][]byte) {
 	switch {
