@@ -170,6 +170,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [documents-that-disagreed.md](documents-that-disagreed.md): how each of fifteen disagreements was settled.
 - [exact-text-and-sums.md](exact-text-and-sums.md): malformed text is refused, and the verifier adds up the books.
 - [asking-about-restores.md](asking-about-restores.md): a succession asks which restore took effect.
+- [unfinished-redesigns.md](unfinished-redesigns.md): where the unmerged code is.
 
 ## Bugs
 
