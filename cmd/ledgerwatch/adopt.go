@@ -63,10 +63,10 @@ func adoptCommand() *cobra.Command {
 			text += "That server is retired, so any server of its firm can start on it.\n"
 		}
 		if r.Frozen != nil {
-			text += fmt.Sprintf("Its copies of shards %s have writes that the successor lacks, and are FROZEN.\n", gateway.ListShards(r.Frozen))
+			text += fmt.Sprintf("Its copies of shards %s have writes that the successor lacks, and are FROZEN until the server has salvaged them.\n", gateway.ListShards(r.Frozen))
 		}
 		if r.SetAside != nil {
-			text += fmt.Sprintf("Its ledgers of shards %s went on beyond the successor's bases. The writes there are set aside.\n", gateway.ListShards(r.SetAside))
+			text += fmt.Sprintf("Its ledgers of shards %s went on beyond the successor's bases. The writes there are set aside, and the server will salvage them.\n", gateway.ListShards(r.SetAside))
 		}
 		return cli.Report(cmd, r, text)
 	}

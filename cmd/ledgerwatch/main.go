@@ -55,7 +55,7 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	cli.AddGroup(root, "Use records:", getCommand(), putCommand(), deleteCommand(), txnCommand(), historyCommand(), receiptsCommand())
 	cli.AddGroup(root, "Read and move many records:", snapshotCommand(), listKeysCommand(), watchCommand(), exportCommand(), importCommand())
 	cli.AddGroup(root, "Hold servers to account:", statusCommand(), evidenceCommand(), auditCommand(), traceCommand())
-	cli.AddGroup(root, "Survive a disaster:", backupCommand(), discardCommand(), adoptCommand(), missingCommand(), tornCommand())
+	cli.AddGroup(root, "Survive a disaster:", backupCommand(), salvageCommand(), discardCommand(), adoptCommand(), missingCommand(), tornCommand())
 	root.AddCommand(versionCommand())
 	root.SetIn(stdin)
 	root.SetOut(stdout)

@@ -151,8 +151,8 @@ func describeNeeded(path, amendment string) string {
 func discardCommand() *cobra.Command {
 	cmd := cli.Reporting(&cobra.Command{
 		Use: "discard --data DIR SHARD,...", Short: "Delete a stopped server's frozen or diverged copies", Args: cobra.ExactArgs(1),
-		Long: `A frozen copy may be the last trace of writes that its shard has given up, so take a backup first.
-Then stop the server, run this, and start it. It fetches those shards afresh.
+		Long: `Use this only when "status" says so: for a copy that has diverged, or a frozen one of a shard that no other server holds.
+Take a backup, stop the server, run this, and start it. It salvages a frozen copy, but not a diverged one, and fetches those shards afresh.
 If any of the copies is sound, nothing is deleted.`,
 	})
 	var dir string
@@ -180,7 +180,7 @@ If any of the copies is sound, nothing is deleted.`,
 		if err != nil {
 			return err
 		}
-		return cli.Report(cmd, r, fmt.Sprintf("The copies of shards %s are deleted. Start the server.\n", gateway.ListShards(r.Shards)))
+		return cli.Report(cmd, r, fmt.Sprintf("The copies of shards %s are given up. Start the server.\n", gateway.ListShards(r.Shards)))
 	}
 	return cmd
 }

@@ -73,6 +73,13 @@ groups:
           summary: "{{ $value }} shards do not serve this firm."
           action: Run `ledgerwatch status`, which names them, with the reason and the remedy.
 
+      - alert: LedgerwatchWritesSalvaged
+        expr: max by (server, firm) (ledgerwatch_server_salvage_files) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.server }} of {{ $labels.firm }} has {{ $value }} files of writes that a recovery may have given up."
+          action: Copy the files that `ledgerwatch status` names, and deal with them with `ledgerwatch salvage`.
+
       - alert: LedgerwatchDiskLow
         expr: min by (server, firm) (ledgerwatch_server_disk_free_bytes / ledgerwatch_server_disk_size_bytes) < 0.15
         for: 5m

@@ -87,6 +87,18 @@ tests:
           - {labels: '{alertname="LedgerwatchServerAdmitsLoss", server="s1"}', value: 1}
       - {expr: *firing, eval_time: 70m}
 
+  - name: a salvage file, until it is signed off
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ledgerwatch"}', values: 1x20}
+      - {series: 'ledgerwatch_server_salvage_files{server="s1"}', values: 1x9 0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="LedgerwatchWritesSalvaged", server="s1"}', value: 1}
+      - {expr: *firing, eval_time: 15m}
+
   - name: a disk that is low, one that is filling, and one that has room to fill
     interval: 1m
     input_series:

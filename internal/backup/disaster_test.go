@@ -19,6 +19,7 @@ import (
 	"quayside.example/ledgerwatch/internal/drafting"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/member"
+	"quayside.example/ledgerwatch/internal/recovery/salvage"
 	"quayside.example/ledgerwatch/internal/server"
 )
 
@@ -278,7 +279,7 @@ func TestAStandInAndABackupTogetherKeepEveryWrite(t *testing.T) {
 }
 
 // The stand-in has writes that nobody has the records for. So it cannot close, and its copy must outlast the new era.
-func TestAStandInThatCannotFillIsFrozenUntilItIsDiscarded(t *testing.T) {
+func TestAStandInThatCannotFillIsSalvaged(t *testing.T) {
 	s := newScene(t, 4, 4)
 	s.put("kept")
 	old := s.backUp(s.a)
@@ -293,24 +294,28 @@ func TestAStandInThatCannotFillIsFrozenUntilItIsDiscarded(t *testing.T) {
 	s.AwaitHome()
 	s.expect("kept", true)
 	s.expect("lost", false)
-	isFrozen := func(want bool) func(client.Status) error {
+	var listed []string
+	lists := func(files int) func(client.Status) error {
 		return func(status client.Status) error {
-			silent := slices.ContainsFunc(status.Servers, func(s client.ServerStatus) bool { return !s.Reachable || s.Starting })
-			if frozen := status.Shards[0].Frozen; silent || slices.Contains(frozen, standIn) != want {
-				return fmt.Errorf("the frozen copies are %v", frozen)
+			own := status.Servers[slices.IndexFunc(status.Servers, func(s client.ServerStatus) bool { return s.ID == standIn })]
+			if listed = own.Salvaged; !own.Reachable || own.Starting || len(listed) != files || len(status.Shards[0].Frozen) > 0 {
+				return fmt.Errorf("its files are %v, and the frozen copies %v", listed, status.Shards[0].Frozen)
 			}
 			return nil
 		}
 	}
-	s.Await(isFrozen(true))
-	name := s.Charter.Member(standIn).Name
-	s.Await(func(client.Status) error { // a backup comes first, and shows when the freezing has reached the disk
-		dir := filepath.Join(t.TempDir(), name)
-		_, err := backup.Take(t.Context(), s.DataDir(name), dir, 1<<30)
-		return errors.Join(err, server.WithOffline(dir, func(o *server.Offline) error { return o.Discard(0) }))
-	})
-	s.must(s.discard(name))
-	s.Await(isFrozen(false))
+	s.Await(lists(1))
+	path := filepath.Join(s.DataDir(s.Charter.Member(standIn).Name), salvage.FolderName, listed[0])
+	content, err := os.ReadFile(path)
+	s.must(err)
+	file, err := salvage.Read(charter.NewChecker(s.Charter), content)
+	s.must(err)
+	_, err = salvage.Apply(s.Charter, []*salvage.File{file}, func(op client.Op) (*client.Result, error) { return s.do(op), nil })
+	s.must(err)
+	s.expect("frozen", true)
+	_, err = salvage.SignOff(path)
+	s.must(err)
+	s.Await(lists(0))
 	if err := s.discard(s.b); !errors.Is(err, member.ErrSound) {
 		t.Fatalf("discarding a sound copy gives %v", err)
 	}

@@ -175,6 +175,7 @@ func (s scrape) server(v *ServerStatus) {
 	s.gauge("server_audit_lag_seconds", "The age of the oldest entry that the server has yet to replay.", v.AuditLag, of()...)
 	s.gauge("server_log_bytes", "The size of the server's ledgers.", float64(v.LogBytes), of()...)
 	if v.DiskSize > 0 {
+		s.gauge("server_salvage_files", "Salvage files that the server's firm has not signed off.", float64(len(v.Salvaged)), of()...)
 		s.gauge("server_disk_free_bytes", "Free space on the server's disk.", float64(v.DiskFree), of()...)
 		s.gauge("server_disk_size_bytes", "The size of the server's disk.", float64(v.DiskSize), of()...)
 	}

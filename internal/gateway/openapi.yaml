@@ -738,6 +738,7 @@ components:
         ops_s: {type: number}
         cpu_s: {type: number}
         log_bytes: {type: integer}
+        salvage_files: {type: array, items: {type: string}, description: Those that its firm has not signed off.}
         disk_free_bytes: {type: integer}
         disk_size_bytes: {type: integer, description: 0 if unknown.}
         sent_bytes: {$ref: "#/components/schemas/Traffic"}

@@ -59,7 +59,8 @@ type ServerStatus struct {
 	Filling   int          `json:"filling"`  // shards for which it is fetching records, ledger or old versions
 	Starting  bool         `json:"starting"` // it waits for the councillors to say whether its disk is old
 	AuditLag  float64      `json:"audit_lag_s"`
-	Served    uint64       `json:"served"` // operations, since it started
+	Salvaged  []string     `json:"salvage_files,omitempty"` // those that its firm has not signed off
+	Served    uint64       `json:"served"`                  // operations, since it started
 	Rate      float64      `json:"ops_s"`
 	CPU       float64      `json:"cpu_s"`
 	LogBytes  uint64       `json:"log_bytes"`
@@ -119,8 +120,9 @@ func (l *lookout) status(ctx context.Context) Status {
 	status.Warnings = append(status.Warnings, rulesWarnings(c, polled.Servers)...)
 	for _, d := range duties(c, polled, (*client.ShardStatus).Discardable) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%s takes no part in some shards, since its copies may have final writes that they lack. "+
-			"Back it up, stop it, run `ledgerwatch discard --data DIR %s`, and start it.", d.Server, ListShards(d.Shards)))
+			"It will salvage them. Only if its log says that they have diverged, back it up, stop it, run `ledgerwatch discard --data DIR %s`, and start it.", d.Server, ListShards(d.Shards)))
 	}
+	status.Warnings = append(status.Warnings, salvageWarnings(polled.Servers)...)
 	for _, s := range polled.Servers {
 		standing, state := c.Member(s.ID).Standing, string(s.State)
 		if hasRetired := standing != charter.Active && s.Seats == 0; hasRetired && state != Exposed {
@@ -128,7 +130,7 @@ func (l *lookout) status(ctx context.Context) Status {
 		}
 		status.Servers = append(status.Servers, ServerStatus{
 			Name: c.Called(s.ID), Firm: s.Firm, State: state, Standing: standing.String(), Reachable: s.Reachable,
-			Build: s.Build, Refused: textOf(s.Refused),
+			Build: s.Build, Refused: textOf(s.Refused), Salvaged: s.Salvaged,
 			Seats: s.Seats, Leads: s.Leads, Filling: s.Filling, Starting: s.Starting, AuditLag: s.AuditLag.Seconds(),
 			Served: s.Served, Rate: seen.servers[s.ID].rates.served, CPU: s.CPU.Seconds(),
 			LogBytes: s.LogBytes, DiskFree: s.DiskFree, DiskSize: s.DiskSize, Sent: Traffic(s.Sent),
@@ -266,4 +268,14 @@ func (c Council) remedy() string {
 		return "See that " + strings.Join(idle, ", ") + " can reach the other councillors."
 	}
 	return "It takes four firms to have a councillor to spare."
+}
+
+func salvageWarnings(servers []client.ServerStatus) (warnings []string) {
+	for _, s := range servers {
+		if len(s.Salvaged) > 0 {
+			warnings = append(warnings, fmt.Sprintf("%s has salvaged writes that a recovery may have given up, in DATA/salvage: %.100q. "+
+				"Its firm should run `ledgerwatch salvage show`, `apply` and `sign-off`.", s.Name, s.Salvaged))
+		}
+	}
+	return warnings
 }

@@ -22,6 +22,9 @@ type row struct {
 	deletedIn, satIn *epoch.Certified
 }
 
+// isDiscarded reports whether the operator has asked for the copy to be salvaged, whoever holds the shard.
+func (w row) isDiscarded() bool { return w.isFrozen && w.isLost }
+
 func (w row) encode() []byte {
 	b := w.epoch.Epoch.Append(nil)
 	if w.epoch.Number > 0 {
@@ -70,8 +73,8 @@ func held(c *store.Copy, e *epoch.Certified) []byte {
 // ErrSound reports that a copy is not one that an operator may discard.
 var ErrSound = errors.New("this server has no frozen or diverged copy of it: see `ledgerwatch status`")
 
-// Discard deletes a copy that is frozen, has diverged, or is of an earlier era, and returns the row to save in place of the given one.
-// That keeps the epoch, and bars the server from closing it, since the entries that it has vouched for are gone.
+// Discard deletes a copy that has diverged, and has one that is frozen or of an earlier era salvaged when the server starts.
+// It returns the row to save in place of the given one. That keeps the epoch, and bars the server from closing it, since the entries that it has vouched for are gone.
 func Discard(s charter.Shard, c *store.Copy, saved []byte) ([]byte, error) {
 	if saved == nil {
 		return nil, ErrSound
@@ -82,6 +85,10 @@ func Discard(s charter.Shard, c *store.Copy, saved []byte) ([]byte, error) {
 	}
 	if !w.isFrozen && !c.Diverged() && w.provenEra >= w.epoch.Era {
 		return nil, ErrSound
+	}
+	if !c.Diverged() {
+		w.isFrozen, w.isLost = true, true
+		return w.encode(), nil
 	}
 	c.Delete()
 	return row{epoch: w.epoch, isLost: w.epoch.Number > 0, provenEra: w.epoch.Era}.encode(), nil

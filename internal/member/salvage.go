@@ -2,119 +2,199 @@ package member
 
 import (
 	"slices"
+	"time"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
-	"quayside.example/ledgerwatch/internal/fetch"
+	"quayside.example/ledgerwatch/internal/closing"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/ranking"
+	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
-	"quayside.example/ledgerwatch/wire"
 )
 
-// This file is for a shard whose closers have lost their disks before anybody else had the base. Each acknowledged write
-// is still with the third member of the last epoch that served, in its tail. If that was a stand-in, the records are elsewhere.
-
-// lastServed returns the epoch of the copy's newest receipt, or nil. A member stores a receipt of an epoch before it vouches for any write there.
-func (m *Member) lastServed() *epoch.Certified {
-	final, r := new(epoch.Final), wire.NewReader(m.copy.Final().Proof)
-	if final.Read(r); r.Done() != nil || final.IsInherited(m.srv.Checker.Charter()) {
-		return nil
-	}
-	return final.Epoch
-}
-
-// seatOfDisk returns the seat that this server had in an epoch, perhaps under an earlier key, or -1.
-func (m *Member) seatOfDisk(e *epoch.Certified) int {
-	return slices.IndexFunc(e.Seats[:], func(p chain.Process) bool {
-		return p.Server == m.srv.Self.Server || m.srv.Checker.Charter().Replaces(m.srv.Self.Server, p.Server) || m.srv.HasTakenOver(p.Server)
-	})
-}
-
-// A foundTail saves a second search of the log, while the ledger stays as it is.
-type foundTail struct {
-	head, final reference.Point
-	tail        ranking.Tail
-}
-
-// ownTail returns the one that this disk has vouched for in that epoch, or nil.
-func (m *Member) ownTail() ranking.Tail {
-	served, own := m.lastServed(), &m.filler.own
-	if served == nil || m.seatOfDisk(served) < 0 {
-		return nil
-	}
-	if own.head != m.copy.Head() || own.final != m.copy.Final().Point {
-		*own = foundTail{m.copy.Head(), m.copy.Final().Point, tail(m.srv, m.copy, served, m.seatOfDisk(served))}
-		if m.copy.Note(own.head.Index).Said == m.srv.Batch() { // that vouch is not in the log yet
-			own.head = reference.Point{}
-		}
-	}
-	return own.tail
-}
-
-// tail returns the longest that it has of that epoch, its own or another's, or nil.
-func (m *Member) tail() ranking.Tail {
-	t, s := m.ownTail(), m.filler.salvaged
-	if s != nil && (t == nil || s.Point().Index > t.Point().Index) {
-		if served := m.lastServed(); served != nil && s[0].Epoch == served.Number {
-			return s
-		}
-	}
-	return t
-}
-
-// salvage takes a source's tail, if that is longer than its own, and otherwise calls orElse.
+// This file is where a server gives up writes that a recovery, a restore or a succession has not kept. They go into a salvage file first.
+// The file is synced before the copy changes, so after a crash the server has the copy, the file or both.
 //
-// Attack: a rogue that has led gives a longer ledger of its own making. Defence: only what a follower has vouched for too is taken.
-func (f *filler) salvage(from fetch.Source, orElse func()) {
-	m := f.m
-	if !m.standing.lacksRecords() || m.lastServed() == nil || m.lastServed().Era != m.epoch.Era { // an earlier era's may have been given up
-		orElse()
+// A copy that can go on sets those entries aside at once. Any other is deleted and filled again, but only when other servers
+// say that they hold the shard. Until then it is frozen, since it may be the best that a `recover` could begin with.
+
+const (
+	askHoldersEvery = 2 * time.Second
+	// salvageAfter is for how long two servers must have held the shard, and salvageAloneAfter for how long one.
+	salvageAfter      = 4 * time.Second
+	salvageAloneAfter = 15 * time.Second
+	salvageRetry      = time.Minute
+)
+
+// keptIn returns the index through which the copy's ledger is taken to be part of a later era's. It errs low, as the charter does not say which restores took effect.
+func (m *Member) keptIn(era int) uint64 {
+	union, own := m.srv.Checker.Charter().At(era), ranking.Rank{Era: m.provenEra, Point: m.copy.Head()}
+	var in uint64
+	for _, proof := range [...][]byte{m.copy.Final().Proof, m.copy.Held().Proof} {
+		if served := ranking.EpochOf(proof); served.Era == own.Era {
+			in = served.Epoch
+		}
+	}
+	if slices.ContainsFunc(ranking.Rivals(union, m.shard, own, in), func(p reference.Point) bool { return !m.copy.Has(p) }) {
+		own.Era, in = 0, 0 // two branches share at least what every restore has kept
+	}
+	return ranking.Kept(union, m.shard, own, in)
+}
+
+// hasPartedAt reports whether a restore at an index explains why the copy does not fit. If not, any of its writes may be lost.
+// That is so too if it has missed a survivor's `recover`, whose base the charter does not have.
+func (m *Member) hasPartedAt(kept uint64) bool {
+	for era := m.provenEra + 1; era <= m.epoch.Era; era++ {
+		if r := m.srv.Checker.Charter().Recovery(m.shard, era); r != nil && r.Survivor != 0 {
+			return false
+		}
+	}
+	if m.state == Frozen {
+		return kept < m.copy.Head().Index
+	}
+	next, ok := m.copy.FinalAfter(kept) // the ledger's head may be of the present era
+	return kept < m.copy.Ran().Index || ok && eraOf(next) <= m.provenEra
+}
+
+// salvageTail is called before the copy gives up entries for the first epoch that it knows of an era.
+// If that fails the server stops, with the disk as it was.
+func (m *Member) salvageTail(e *epoch.Epoch) {
+	if m.copy.Diverged() || m.state == Frozen && !m.begins(e) || m.copy.HeldIndex() > e.Base.Index {
+		return // it gives up nothing yet
+	}
+	if err := m.srv.Salvage(m.shard, e.Era, min(m.keptIn(e.Era), e.Base.Index)); err != nil {
+		m.srv.Fail(err)
+	}
+}
+
+// salvageAndRefill empties the copy, once all that is not shown to be kept is in a file. With isWhole that is everything.
+func (m *Member) salvageAndRefill(isWhole bool) {
+	for m.state == Frozen && m.runNext() != nil { // so that the file shows what each request did
+	}
+	kept := m.keptIn(m.epoch.Era)
+	if isWhole || !m.hasPartedAt(kept) {
+		kept = 0
+	}
+	if err := m.srv.Salvage(m.shard, m.epoch.Era, kept); err != nil {
+		m.srv.Logger.Error("a frozen copy stays as it is, and the server will try again", "shard", m.shard, "why", err)
+		m.holders.notBefore = m.srv.Now() + salvageRetry
 		return
 	}
-	f.fetch.Tail(from, m.srv.Checker, &m.lastServed().Epoch, func(t ranking.Tail) {
-		floor := m.copy.Fixed().Index
-		isNews := t.IsSeconded() && t.Point().Index > floor && f.maySalvage(from.Server, t)
-		if own := m.tail(); !isNews || own != nil && own.Point().Index >= t.Point().Index {
-			orElse()
-			return
-		}
-		f.fetch.Entries(from, fetch.Stretch{To: t.Point(), Floor: floor, Own: m.copy}, func(entries []*reference.Entry, ok bool) {
-			if ok = ok && (len(entries) == 0 || m.copy.Has(entries[0].Before())); ok {
-				m.splice(entries)
-				f.salvaged = t
-			}
-			f.ended(ok)
-		})
-	})
-}
-
-// maySalvage reports whether a tail may be on the way to the base, or is of the present epoch.
-// The latter is left to the member that has it, unless that is under a new key, and so can be no survivor.
-func (f *filler) maySalvage(source charter.ID, t ranking.Tail) bool {
-	m := f.m
-	if t[0].Epoch == m.epoch.Number {
-		_, _, hasGap := m.copy.Gap() // beyond which it could be no base, and would only freeze the copy
-		return !m.isSeated() && !hasGap && m.srv.Checker.Charter().Replaces(source, t.Holder())
+	m.srv.Logger.Info("a frozen copy is deleted, and the shard can be fetched afresh", "shard", m.shard)
+	m.leader.end()
+	m.resolver.end()
+	for _, f := range m.fetchers() {
+		f.Cancel()
 	}
-	return !m.hasBase() && t.Point().Index < m.epoch.Base.Index
+	switch m.copy.Delete(); {
+	case m.seat() < 0:
+		m.state = Outside
+	case m.epoch.Number == 0:
+		m.state = Stopped
+	default: // the entries that it has vouched for are gone, so it must not close the epoch
+		m.state = Lost
+	}
+	m.leader, m.follower, m.opening, m.receipt, m.beforeEra = nil, nil, nil, nil, nil
+	m.provenEra, m.kept, m.holders, m.filler = m.epoch.Era, closing.Kept{}, holders{}, newFiller(m)
+	m.tracker.found = nil
+	m.filler.begin()
+	m.save()
 }
 
-// gather takes what a source has short of the base: its newest receipt, its tail, or a part of the gap before those.
-// A member that has the base keeps to its own ledger.
-func (f *filler) gather(from fetch.Source, final *epoch.Final) {
-	m := f.m
-	switch {
-	case f.fetch.WasOverdue():
-		f.ended(false)
-	case m.isSeated() && m.hasBase():
-		f.bridgeInstead(from)
-	case !m.standing.lacksRecords() || m.isSeated() && (m.copy.Ran().Index == 0 || f.isUnproven()):
-		f.ended(false)
-	default:
-		if f.fits(final) && final.Epoch.Era == m.epoch.Era {
-			f.jump(final)
+// holdsShard reports whether this server has all of the shard, in an era that no `recover` is about to replace.
+func (m *Member) holdsShard() bool {
+	return m.isFull() && !m.filler.isUnproven() && m.filler.hasVersions && !m.standing.isHeldBack() && m.standing.restoration() == nil
+}
+
+// holders are the servers that have lately told a frozen copy's server that they hold the shard.
+type holders struct {
+	byFirm    map[charter.Firm]span
+	notBefore time.Duration // after a failure
+}
+
+type span struct{ first, last time.Duration }
+
+func (s span) isFresh(now time.Duration) bool { return s.last > 0 && now-s.last < 2*askHoldersEvery }
+
+func (h *holders) hear(firm charter.Firm, now time.Duration) {
+	if h.byFirm == nil {
+		h.byFirm = map[charter.Firm]span{}
+	}
+	said := h.byFirm[firm]
+	if !said.isFresh(now) {
+		said.first = now
+	}
+	h.byFirm[firm] = span{said.first, now}
+}
+
+// count returns how many firms have said so for some time, and still do.
+func (h *holders) count(atLeast, now time.Duration) (firms int) {
+	for _, said := range h.byFirm {
+		if now-said.last < askHoldersEvery && said.last-said.first >= atLeast {
+			firms++
 		}
-		f.salvage(from, func() { f.bridgeInstead(from) })
+	}
+	return firms
+}
+
+// isToBeSalvaged leaves out a copy that has diverged. That shows a bug or collusion, and waits for its operator.
+func (m *Member) isToBeSalvaged() bool {
+	return !m.copy.Diverged() && (m.state == Frozen || m.filler.isUnproven() && m.isOfNoUse())
+}
+
+// tickSalvage empties a copy that the shard can do without.
+//
+// Attack: a rogue says that it holds the shard, to have the last records deleted. Defence: on one firm's word, the file takes the whole copy.
+func (m *Member) tickSalvage() {
+	if !m.isToBeSalvaged() {
+		return
+	}
+	asks, now := &m.srv.salvaging, m.srv.Now()
+	if !slices.Contains(asks.members, m) {
+		asks.members = append(asks.members, m)
+	}
+	if now < max(m.holders.notBefore, asks.restsUntil) || m.isNamedFirst() {
+		return
+	}
+	isSeconded := m.holders.count(salvageAfter, now) >= 2
+	if isSeconded && !m.isSeated() || m.holders.count(salvageAloneAfter, now) > 0 { // two full members soon take its seat
+		m.salvageAndRefill(!isSeconded)
+		asks.restsUntil = m.srv.Now() + 3*(m.srv.Now()-now) // the server's other shards have waited meanwhile
+	}
+}
+
+// salvaging is what a server's frozen copies share.
+type salvaging struct {
+	members           []*Member
+	askAt, restsUntil time.Duration
+}
+
+// askForHolders asks every server, since nobody tells a frozen copy of later epochs.
+func (s *Server) askForHolders() {
+	v := &s.salvaging
+	if s.Now() < v.askAt || len(v.members) == 0 {
+		return
+	}
+	v.askAt = s.Now() + askHoldersEvery
+	v.members = slices.DeleteFunc(v.members, func(m *Member) bool { return !m.isToBeSalvaged() })
+	for some := range slices.Chunk(v.members, frame.MaxAsked) {
+		ask := new(frame.StatusAsk) // with no clock, by which a census tells that the answer is not for it
+		for _, m := range some {
+			ask.Shards = append(ask.Shards, m.shard)
+		}
+		for _, id := range s.Checker.Charter().Servers() {
+			if id != s.Self.Server && s.heeds(id) {
+				s.Send(transport.Peer{Member: id}, ask)
+			}
+		}
+	}
+}
+
+func (s *Server) hearHolder(from charter.ID, f *frame.Status) {
+	for _, m := range s.salvaging.members {
+		if era, holds := f.Holds[m.shard]; holds && era >= m.epoch.Era && s.heeds(from) {
+			m.holders.hear(s.Checker.Charter().Member(from).Firm, s.Now())
+		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/recovery/salvage"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
@@ -62,7 +63,8 @@ func startLone(t *testing.T, runFor time.Duration) *lone {
 	l := &lone{union: union, random: rand.NewChaCha8([32]byte{})}
 	var err error
 	l.node, err = server.NewNode(server.Setup{
-		Host: l, Checker: charter.NewChecker(union), Key: keys[union.Home(0)[0]], Disk: disk.NewMemory(),
+		Salvage: salvage.Memory{},
+		Host:    l, Checker: charter.NewChecker(union), Key: keys[union.Home(0)[0]], Disk: disk.NewMemory(),
 		Logger: slog.New(slog.DiscardHandler), Sync: func(wait func() error) { l.wait = wait },
 	})
 	if err != nil {

@@ -138,7 +138,7 @@ func (v *survey) diagnose(h *ShardStatus) (Cause, string) {
 		return Frozen, fmt.Sprintf("the copies at %s have final writes that its ledger may lack, and may have its last records: have the firms sign any `recover` that "+
 			"`ledgerwatch charter disks` prints; only if that neither prints one nor waits for a server, back up those disks and run `ledgerwatch discard` on them", v.names(frozen))
 	case len(frozen) > 0:
-		return Frozen, fmt.Sprintf("the copies at %s have final writes that its ledger may lack: back up those disks, and run `ledgerwatch discard` on them, one server at a time", v.names(frozen))
+		return Frozen, fmt.Sprintf("the copies at %s have final writes that its ledger may lack, and will be salvaged: only if this lasts for minutes, see their logs, back up those disks, and run `ledgerwatch discard` on them, one server at a time", v.names(frozen))
 	case len(lost) >= 2:
 		return DisksLost, fmt.Sprintf("%s have empty or old disks: start them on their newest disks or backups; if that does not help, have the firms sign the `recover` that `ledgerwatch charter disks` prints", v.names(lost))
 	case len(closers) < 2:

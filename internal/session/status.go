@@ -43,6 +43,8 @@ type ServerStatus struct {
 	// Starting says that it waits for the councillors to say whether its disk is old.
 	Starting bool
 	Charter  int // the newest version that it has
+	// Salvaged names its salvage files that its firm has not signed off.
+	Salvaged []string
 	// AwaitsTime says that it takes no writes, as others may have given out later revisions.
 	AwaitsTime bool
 	// LeaseLeft is how long it may still serve, if too few councillors renew its lease. It is otherwise nil.
@@ -84,7 +86,7 @@ type ShardStatus struct {
 	AtHome  bool                      // those are the servers and the leader that the charter gives it
 	// StandIns are the members that lack its records. Filling are the members and home servers that are fetching what they lack.
 	StandIns, Filling []charter.ID
-	// Frozen are the servers, seated or not, that keep a copy with final writes which the shard may lack. That needs an operator.
+	// Frozen are the servers, seated or not, that keep a copy with final writes which the shard may lack. Each salvages that once others hold the shard.
 	Frozen  []charter.ID
 	Serving bool
 	// If it does not serve, Cause says why, and Reason says so in words, with the remedy.
@@ -162,6 +164,7 @@ func describeServer(c *charter.Charter, p *peer, now time.Duration) ServerStatus
 	v := ServerStatus{ID: p.id, Skew: p.skew, Name: m.Name, Firm: c.FirmName(m.Firm)}
 	if f := p.status; f != nil {
 		v.Starting, v.Charter, v.AuditLag, v.CPU, v.Sent, v.LogBytes = f.Starting, f.Charter, f.AuditLag, f.CPU, f.Sent, f.LogBytes
+		v.Salvaged = f.Salvaged[:min(len(f.Salvaged), frame.MaxSalvaged)]
 		v.clock, v.LeaseLeft, v.lacksRoom, v.AwaitsTime = f.Clock.Wall(), f.LeaseLeft, f.LacksRoom, f.AwaitsTime
 		v.Served, v.DiskFree, v.DiskSize, v.PeakMemory, v.Age = f.Served, f.DiskFree, f.DiskSize, f.PeakMemory, now-p.answeredAt
 	}

@@ -2,7 +2,6 @@ package scenariotest
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
@@ -23,7 +22,7 @@ func (s *scene) expectLeftBehind(late *disk.Memory, written reference.Point) {
 	s.StartOn(c, late)
 	s.overwrite("later", 3)
 	s.Wait(30 * second)
-	if s.storedCopy(c).Find(written) == nil {
+	if !s.keepsWrite(c, written) {
 		s.Error("the last trace of an acknowledged write is erased")
 	}
 	s.expectFrozen(c)
@@ -119,7 +118,7 @@ func TestALateStandInDoesNotFillOverAShorterBranch(t *testing.T) {
 		for range 4 {
 			s.overwrite("later", 3)
 		}
-		if s.storedCopy(x).Find(written) == nil {
+		if !s.keepsWrite(x, written) {
 			s.Error("the last trace of an acknowledged write is erased")
 		}
 		s.expectFrozen(x)
@@ -155,9 +154,9 @@ func TestALateStandInFillsOnlyOverWhatWasKept(t *testing.T) {
 		for range 4 {
 			s.overwrite("later", 3)
 		}
-		isKept, isShown := s.storedCopy(x).Find(written) != nil, slices.Contains(s.status().Shards[0].Frozen, x)
-		if isKept != isLost || isShown != isLost || s.isSeated(x) == isLost {
-			s.Errorf("a write is lost: %t; its entry is kept: %t; the copy is shown as frozen: %t, and has a seat: %t", isLost, isKept, isShown, s.isSeated(x))
+		isKept, isShown := s.keepsWrite(x, written), s.isReported(x)
+		if isKept != isLost || isShown != isLost || !s.isSeated(x) {
+			s.Errorf("a write is lost: %t; its entry is kept: %t; the copy is reported: %t, and has a seat: %t", isLost, isKept, isShown, s.isSeated(x))
 		}
 	}, 22, 23)
 }

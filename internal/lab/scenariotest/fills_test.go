@@ -386,11 +386,12 @@ func TestAServerWithNoRoomBeginsNoCopy(t *testing.T) {
 	})
 }
 
-// H2050: the copy has a write that a `recover` has lost. It is shown as frozen, and waits for its operator.
+// H2050: the copy has a write that a `recover` has lost. It is shown as frozen, and waits to be salvaged.
 func TestACopyThatAwaitsDiscardingDoesNotGrow(t *testing.T) {
 	play(t, sim.Setting{Retention: second}, func(s *scene) {
 		image := s.loseAWriteOf(c)
 		s.Wait(10 * second)
+		s.keepCopiesFrozen()
 		s.StartOn(c, image)
 		s.Wait(30 * second)
 		state, all := s.storedBytes(c, 's', 't'), s.storedBytes(c, 'b', 'z')
@@ -442,8 +443,8 @@ func TestAStandInThatReturnsLateKeepsTheLedgerOfLostWrites(t *testing.T) {
 		s.Start(a) // so that the next base is beyond the stand-in's end
 		s.put(alice, "later", "kept")
 		s.Start(x)
-		if s.Wait(20 * second); s.storedCopy(x).IsEmpty() || !slices.Contains(s.status().Shards[0].Frozen, x) {
-			s.Error("its copy is deleted, or is not shown as frozen")
+		if s.Wait(20 * second); !s.hasSalvaged(x) {
+			s.Error("its ledger is in no salvage file")
 		}
 	})
 }

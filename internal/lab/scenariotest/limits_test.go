@@ -56,8 +56,8 @@ func (s *scene) readsOld(client charter.ID) bool {
 func (s *scene) expectFrozen(id charter.ID) {
 	s.Helper()
 	s.Wait(3 * second)
-	if frozen := s.status().Shards[0].Frozen; !slices.Contains(frozen, id) {
-		s.Fatalf("the frozen copies are those of %v, without that of %d", frozen, id)
+	if !s.isReported(id) {
+		s.Fatalf("the copy of %d is neither frozen nor salvaged", id)
 	}
 }
 

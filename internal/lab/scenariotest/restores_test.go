@@ -146,9 +146,11 @@ func (s *scene) returnTooLate(id charter.ID) {
 func TestADiskThatComesTooLateKeepsItsTail(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
 		s.returnTooLate(a)
-		if s.Wait(20 * second); !slices.Equal(s.status().Shards[0].Frozen, ids{a}) {
+		if s.Wait(20 * second); !s.hasSalvaged(a) {
 			s.Fatal("the last trace of an acknowledged write is given up with no word")
 		}
+		s.applySalvage()
+		s.expect(bob, "k", "lost")
 	})
 }
 
@@ -338,8 +340,8 @@ func TestALateStandInKeepsWhatASurvivorHasLeftOut(t *testing.T) {
 		s.put(alice, "later", "kept")
 		s.Start(x)
 		s.Wait(20 * second)
-		if isKept, isShown := !s.storedCopy(x).IsEmpty(), slices.Contains(s.status().Shards[0].Frozen, x); isKept != isLost || isShown != isLost {
-			s.Errorf("writes are lost: %t; the copy is kept: %t, and shown as frozen: %t", isLost, isKept, isShown)
+		if isKept, isListed := !s.storedCopy(x).IsEmpty(), s.hasSalvaged(x); isKept || isListed != isLost {
+			s.Errorf("writes are lost: %t; the copy is kept: %t, and is salvaged: %t", isLost, isKept, isListed)
 		}
 	}, 22, 23)
 }

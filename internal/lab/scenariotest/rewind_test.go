@@ -69,7 +69,7 @@ func TestASuccessorKeepsWhatAnUnusedRestoreWouldHaveGivenUp(t *testing.T) {
 	}, 22, 23)
 }
 
-// L1521. Two home servers have such copies, so the third can close no epoch until they are discarded.
+// L1521. Two home servers have such copies, so the third can close no epoch until they are salvaged.
 func TestASuccessorWithTwoFrozenMembersRevivesNothing(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
 		s.overwrite("kept", 3)
@@ -80,11 +80,11 @@ func TestASuccessorWithTwoFrozenMembersRevivesNothing(t *testing.T) {
 		s.expectFrozen(c)
 		left[c] = s.backUp(c)
 		s.succeedWith(left)
-		if s.Wait(20 * second); len(s.status().Shards[0].Discardable()) != 2 {
-			s.Fatalf("status does not say to discard them: %+v", s.status().Shards[0])
+		if s.Wait(20 * second); !s.hasSalvaged(b) || !s.hasSalvaged(c) {
+			s.Fatalf("they are not both salvaged: %+v", s.status().Shards[0])
 		}
-		if err := s.discard(b); err != nil || len(s.must(bob, get("another")).Value) > 0 {
-			s.Fatal("a write that was given up is back, or", err)
+		if len(s.must(bob, get("another")).Value) > 0 {
+			s.Fatal("a write that was given up is back")
 		}
 		s.Wait(10 * second)
 		s.expectVersions("kept", 3, a, b)
@@ -140,6 +140,7 @@ func TestASuccessorRewindsOnlyToAnEraThatHasServedAndStands(t *testing.T) {
 			s.expectWhole()
 			again := s.recovery("")
 			again.Seats, again.Base = []string{union.Called(c), union.Called(x), union.Called(y)}, s.successorsBase(newer).Base()
+			s.keepCopiesFrozen()
 			s.StartOn(c, newer)
 			s.Wait(30 * second)
 			left[c] = s.backUp(c)

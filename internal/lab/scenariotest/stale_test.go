@@ -2,7 +2,6 @@ package scenariotest
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
@@ -64,8 +63,8 @@ func TestARoguesWordHasNoCopyOfALostWriteReplaced(t *testing.T) {
 		})
 		s.StartOn(c, image)
 		s.Wait(30 * second)
-		if frozen := s.status().Shards[0].Frozen; !slices.Equal(frozen, ids{c}) {
-			s.Fatalf("the frozen copies are those of %v, and should be that of %d", frozen, c)
+		if !s.listsValue(c, "lost") {
+			s.Fatal("the lost write is in no salvage file")
 		}
 	})
 }

@@ -97,8 +97,8 @@ func TestNoTestimonyHasACopyOfALostWriteReplaced(t *testing.T) {
 		if s.Wait(40 * second); *forgeries == 0 {
 			s.Fatal("the rogue was not asked")
 		}
-		if frozen := s.status().Shards[0].Frozen; !slices.Equal(frozen, ids{c}) {
-			s.Fatalf("the frozen copies are those of %v, and should be that of %d", frozen, c)
+		if !s.listsValue(c, "lost") {
+			s.Fatal("the lost write is in no salvage file")
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
+	"quayside.example/ledgerwatch/internal/recovery/salvage"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -207,6 +208,9 @@ func (s *Stage) Mislead(id charter.ID, behind time.Duration) { s.w.machines[id].
 
 // Image returns a copy of all that a server has synced, which nothing marks as a copy.
 func (s *Stage) Image(id charter.ID) *disk.Memory { return s.w.machines[id].disk.Crash() }
+
+// Salvaged returns the files that a server has written.
+func (s *Stage) Salvaged(id charter.ID) salvage.Memory { return s.w.machines[id].salvaged }
 
 // StartOn kills a server, and starts it on a copy of another disk.
 func (s *Stage) StartOn(id charter.ID, d *disk.Memory) {

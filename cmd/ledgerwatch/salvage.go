@@ -1,0 +1,201 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/cli"
+	"quayside.example/ledgerwatch/internal/recovery/salvage"
+)
+
+func salvageCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "salvage", Short: "Read, repeat and sign off the writes that a recovery has given up", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(salvageShowCommand(), salvageApplyCommand(), salvageSignOffCommand())
+	return cmd
+}
+
+// A salvagedWrite is a line of `salvage show` or `salvage apply`.
+type salvagedWrite struct {
+	Verdict     salvage.Verdict `json:"verdict,omitempty"`
+	Entry       uint64          `json:"entry"`
+	Op          string          `json:"op"`
+	Key         []byte          `json:"key"`
+	Value       []byte          `json:"value,omitempty"`
+	By          int64           `json:"by,omitempty"`
+	Writer      string          `json:"writer"`
+	Transaction string          `json:"transaction,omitempty"`
+	Confirmed   bool            `json:"confirmed"`
+}
+
+func describeLost(c *charter.Charter, o salvage.Outcome) salvagedWrite {
+	q := &o.Request
+	w := salvagedWrite{o.Verdict, o.Index, q.Op.String(), q.Key, o.Value, o.By, c.Called(q.Client), "", o.IsConfirmed}
+	if o.IsInTxn() {
+		w.Transaction = o.Txn.String()
+	}
+	return w
+}
+
+func listSalvaged(writes []salvagedWrite) string {
+	var b strings.Builder
+	for _, w := range writes {
+		if w.Verdict != "" {
+			fmt.Fprintf(&b, "%-12s", w.Verdict)
+		}
+		fmt.Fprintf(&b, "entry %d: %s %q", w.Entry, w.Op, w.Key)
+		if w.By != 0 {
+			fmt.Fprintf(&b, " %+d", w.By)
+		}
+		if len(w.Value) > 0 {
+			fmt.Fprintf(&b, " = %.40q (%d bytes)", w.Value, len(w.Value))
+		}
+		fmt.Fprintf(&b, " by %s", w.Writer)
+		if w.Transaction != "" {
+			fmt.Fprintf(&b, ", in transaction %.16s", w.Transaction)
+		}
+		if !w.Confirmed {
+			b.WriteString(", unconfirmed")
+		}
+		b.WriteString("\n")
+	}
+	return b.String()
+}
+
+func readSalvage(c *charter.Charter, path string) (*salvage.File, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s: %w", path, salvage.ErrNotSalvage)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	f, err := salvage.Read(charter.NewChecker(c), content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return f, nil
+}
+
+func describeUnnamed(count int) string {
+	if count == 0 {
+		return ""
+	}
+	return fmt.Sprintf("Of %d more records the server had only hashes.\n", count)
+}
+
+func salvageShowCommand() *cobra.Command {
+	cmd := cli.Reporting(&cobra.Command{
+		Use: "show --charter FILE SALVAGE_FILE", Short: "Check a salvage file, and list its writes", Args: cobra.ExactArgs(1),
+		Long: `A write is unconfirmed if the file has no receipt for it. It may still have been acknowledged.
+The list includes requests whose conditions failed. With --json it has whole keys and values, in base64.`,
+	})
+	var charterPath string
+	charterFlag(cmd, &charterPath)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := readCharter(charterPath)
+		if err != nil {
+			return err
+		}
+		f, err := readSalvage(c, args[0])
+		if err != nil {
+			return err
+		}
+		r := struct {
+			Server  string          `json:"server"`
+			Shard   charter.Shard   `json:"shard"`
+			Kept    uint64          `json:"after_entry"`
+			Unnamed int             `json:"unnamed"`
+			Writes  []salvagedWrite `json:"writes"`
+		}{c.Called(f.Server), f.Shard, f.Kept, len(f.Unnamed), []salvagedWrite{}}
+		for _, w := range f.Writes {
+			r.Writes = append(r.Writes, describeLost(c, salvage.Outcome{Lost: w}))
+		}
+		text := fmt.Sprintf("%s held %d writes to shard %d after entry %d.\n", r.Server, len(r.Writes), r.Shard, r.Kept)
+		return cli.Report(cmd, r, text+listSalvaged(r.Writes)+describeUnnamed(r.Unnamed))
+	}
+	return cmd
+}
+
+func salvageApplyCommand() *cobra.Command {
+	cmd := cli.Reporting(&cobra.Command{
+		Use: "apply --charter FILE --key FILE SALVAGE_FILE...", Short: "Repeat the lost puts and deletes whose keys are unchanged since", Args: cobra.MinimumNArgs(1),
+		Long: `Give all of a shard's files together, from every firm, so that each key gets its last write.
+The client must be able to read and write the keys, and becomes their writer. It is safe to run this again.
+
+  repeated     the key's last lost put or delete, confirmed or not, is done again
+  served       the key has that value, or a later one that was kept
+  no effect    the key's requests had changed nothing
+
+The others need a person, and make the exit status 1:
+
+  conflict     the key has changed since the base
+  add          an add was lost
+  transaction  a part of one was lost; "torn" shows what other shards have kept
+  doubtful     the server had not run the request, which may have failed its condition or been a retry
+  denied       its writer, or this client, may not write the key`,
+	})
+	m := memberFlags(cmd, charter.Client)
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		c, cl, err := m.openAuditor(cmd)
+		if err != nil {
+			return err
+		}
+		defer cl.Close()
+		r := struct {
+			Keys    []salvagedWrite `json:"keys"`
+			Open    int             `json:"need_a_person"`
+			Unnamed int             `json:"unnamed"`
+		}{Keys: []salvagedWrite{}}
+		files := make([]*salvage.File, len(paths))
+		for i, path := range paths {
+			if files[i], err = readSalvage(c, path); err != nil {
+				return err
+			}
+			r.Unnamed += len(files[i].Unnamed)
+		}
+		outcomes, err := salvage.Apply(c, files, func(op client.Op) (*client.Result, error) { return cl.Do(cmd.Context(), op) })
+		if err != nil {
+			return fmt.Errorf("stopped after %d keys, and is safe to run again: %w", len(outcomes), err)
+		}
+		for _, o := range outcomes {
+			if r.Keys = append(r.Keys, describeLost(c, o)); o.Verdict.NeedsPerson() {
+				r.Open++
+			}
+		}
+		text := listSalvaged(r.Keys) + fmt.Sprintf("Of %d keys, %d need a person.\n", len(r.Keys), r.Open) + describeUnnamed(r.Unnamed)
+		if err := cli.Report(cmd, r, text); err != nil || r.Open == 0 {
+			return err
+		}
+		return cli.Finding(exitError)
+	}
+	return cmd
+}
+
+func salvageSignOffCommand() *cobra.Command {
+	cmd := cli.Reporting(&cobra.Command{
+		Use: "sign-off DATA/salvage/FILE...", Short: "Tell a server that its firm has dealt with salvage files", Args: cobra.MinimumNArgs(1),
+		Long: "Run this on the server's machine, as its user. It may be serving. Each file is renamed, not deleted.",
+	})
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		var r struct {
+			Files []string `json:"signed_off"`
+		}
+		for _, path := range paths {
+			renamed, err := salvage.SignOff(path)
+			if err != nil {
+				return err
+			}
+			r.Files = append(r.Files, renamed)
+		}
+		return cli.Report(cmd, r, "Signed off, and kept as:\n  "+strings.Join(r.Files, "\n  ")+"\n")
+	}
+	return cmd
+}

@@ -1,0 +1,195 @@
+package salvage
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A Verdict says what became of a key's last lost write.
+type Verdict string
+
+// The verdicts. All but the first three need a person.
+const (
+	Repeated    Verdict = "repeated"
+	Served      Verdict = "served"      // the key has that value already, or a later one that the recovery kept
+	NoEffect    Verdict = "no effect"   // the server had run the key's requests, and none changed it
+	Conflict    Verdict = "conflict"    // the key has changed since the base
+	Add         Verdict = "add"         // an add was lost
+	Transaction Verdict = "transaction" // a part of a transaction was lost
+	Doubtful    Verdict = "doubtful"    // the server had not run the request, which may have been refused, or been a repeat
+	Denied      Verdict = "denied"      // its writer, or the client that would repeat it, may not write the key
+)
+
+// NeedsPerson reports whether somebody must decide what the key should hold.
+func (v Verdict) NeedsPerson() bool { return v != Repeated && v != Served && v != NoEffect }
+
+// An Outcome is a key's last lost write, and its verdict.
+type Outcome struct {
+	Lost
+	Verdict Verdict
+}
+
+// A Caller does one operation as a client of the union.
+type Caller func(session.Op) (*session.Result, error)
+
+// Apply repeats the last put or delete of each key in some files, if the key is unchanged since the base. Each write is
+// conditional on the revision that it has just read, so it overwrites nothing newer, and Apply is safe to run again.
+// After an error it returns the outcomes so far.
+func Apply(union *charter.Charter, files []*File, call Caller) (outcomes []Outcome, err error) {
+	all := lossesByKey(files)
+	for _, key := range slices.Sorted(maps.Keys(all)) {
+		outcome, err := settle(union, all[key], call)
+		if errors.Is(err, session.ErrDenied) {
+			outcome.Verdict = Denied
+		} else if err != nil {
+			return outcomes, fmt.Errorf("key %q: %w", key, err)
+		}
+		outcomes = append(outcomes, outcome)
+	}
+	return outcomes, nil
+}
+
+// A loss is a write, and the file that has it.
+type loss struct {
+	*Lost
+	in *File
+}
+
+// lossesByKey returns each key's writes, oldest first.
+func lossesByKey(files []*File) map[string][]loss {
+	all := map[string][]loss{}
+	for _, f := range files {
+		for i := range f.Writes {
+			key := string(f.Writes[i].Request.Key)
+			all[key] = append(all[key], loss{&f.Writes[i], f})
+		}
+	}
+	for _, losses := range all {
+		slices.SortStableFunc(losses, func(a, b loss) int {
+			return cmp.Or(cmp.Compare(a.Era, b.Era), cmp.Compare(a.Index, b.Index), cmp.Compare(a.in.Ran, b.in.Ran))
+		})
+	}
+	return all
+}
+
+func settle(union *charter.Charter, losses []loss, call Caller) (Outcome, error) {
+	if i := slices.IndexFunc(losses, func(l loss) bool { return l.Request.Op == reference.Add }); i >= 0 {
+		return nameUnlessServed(losses, Outcome{*losses[i].Lost, Add}, call)
+	}
+	if i := slices.IndexFunc(losses, loss.IsInTxn); i >= 0 {
+		return nameUnlessServed(losses, Outcome{*losses[i].Lost, Transaction}, call)
+	}
+	for _, last := range slices.Backward(losses) {
+		if last.mayBeNewest() {
+			verdict, err := last.repeat(union, losses, call)
+			return Outcome{*last.Lost, verdict}, err
+		}
+	}
+	return Outcome{*losses[len(losses)-1].Lost, NoEffect}, nil
+}
+
+// nameUnlessServed returns an outcome for a person, unless the key has the very version that its last write left.
+func nameUnlessServed(losses []loss, named Outcome, call Caller) (Outcome, error) {
+	last := slices.MaxFunc(losses, func(a, b loss) int { return cmp.Compare(a.Index, b.Index) })
+	if last.Version == nil {
+		return named, nil
+	}
+	now, _, err := read(last.Request.Key, call)
+	if err == nil && now.Link() == last.Version.Link() {
+		return Outcome{*last.Lost, Served}, nil
+	}
+	return named, err
+}
+
+// mayBeNewest is false for a request that is known to have been refused or overwritten.
+func (l loss) mayBeNewest() bool { return l.Version != nil || l.Index > l.in.Ran }
+
+// read returns a key's record, which may be a tombstone, and its value.
+func read(key []byte, call Caller) (reference.Record, []byte, error) {
+	got, err := call(session.Op{Kind: reference.Get, Key: key, Ordered: true})
+	if err != nil {
+		return reference.Record{}, nil, err
+	}
+	result, err := reference.ParseResult(got.Signed().Result)
+	if err != nil {
+		return reference.Record{}, nil, err
+	}
+	return result.Record, got.Value, nil
+}
+
+func (l loss) repeat(union *charter.Charter, ofKey []loss, call Caller) (Verdict, error) {
+	q := &l.Request
+	now, value, err := read(q.Key, call)
+	switch {
+	case err != nil:
+		return "", err
+	case now.Exists() == (q.Op == reference.Put) && bytes.Equal(value, l.Value):
+		return Served, nil
+	case !l.isFromBeforeRecovery(union, &now):
+		return Conflict, nil
+	case now.Index >= l.Index && l.Version != nil && now.Revision > l.Version.Revision:
+		return Served, nil
+	case now.Index >= l.Index:
+		return Conflict, nil
+	case l.Version == nil && l.isDoubtful(ofKey, &now):
+		return Doubtful, nil
+	case l.Version == nil && !union.May(q.Client, charter.Write, q.Key):
+		return Denied, nil
+	}
+	op := session.Op{Kind: q.Op, Key: q.Key, Value: l.Value, If: true, Expect: now.Revision}
+	if !now.Exists() {
+		op.Expect += reference.StillAbsent
+	}
+	result, err := call(op)
+	if err != nil || result.Conflict {
+		return Conflict, err
+	}
+	return Repeated, nil
+}
+
+// clockLag bounds how far a revision is beyond the last time that an entry names.
+const clockLag = reference.Time(2 * time.Second)
+
+// isFromBeforeRecovery reports whether a key's present record was written before the shard gave the write up.
+//
+// Whatever is written after a restore has an index above its base, which settles it if there was one restore. The charter does not
+// say which of several took effect, so the record must also be older than them all, or than the end of the lost ledger.
+func (l loss) isFromBeforeRecovery(union *charter.Charter, now *reference.Record) bool {
+	highestBase, earliest := l.in.Kept, uint64(math.MaxUint64)
+	for r := union.NewestRecovery(l.in.Shard); r != nil && r.Era > l.Era; r = union.At(r.Era - 1).NewestRecovery(l.in.Shard) {
+		highestBase, earliest = max(highestBase, r.BaseIndex), min(earliest, reference.Recovered(union, l.in.Shard, r.Era))
+	}
+	return now.Index <= highestBase && now.Revision < max(earliest, uint64(l.in.End+clockLag))
+}
+
+// isDoubtful reports whether a request that the server had not run may have had no effect: its condition may have
+// failed, or it may repeat one that had been applied and overwritten, in this ledger or before the base.
+func (l loss) isDoubtful(ofKey []loss, now *reference.Record) bool {
+	q, digest := &l.Request, l.Request.Digest()
+	hasAppeared, isFirst := false, l.in.IsWhole
+	for _, earlier := range ofKey {
+		switch {
+		case earlier.in != l.in:
+		case earlier.Request.Digest() == digest:
+			hasAppeared = true
+		case hasAppeared:
+			return true
+		default:
+			isFirst = false
+		}
+	}
+	if q.If {
+		return !isFirst || !q.MayFollow(now.Revision, now.Exists())
+	}
+	return now.Revision != 0 && uint64(q.Time) < now.Revision || q.Idempotency != reference.Idempotency{} && (!isFirst || now.Revision != 0)
+}
