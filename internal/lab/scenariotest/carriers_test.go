@@ -142,7 +142,7 @@ func TestARepeatIsUnknownWhileAShardHasNotReachedItsRevision(t *testing.T) {
 }
 
 func TestARepeatIsNotDeniedForTheKeyThatItHasCreated(t *testing.T) {
-	playPaymentsFromTheFirstRules(t, func(s *scene) {
+	playPayments(t, func(s *scene) {
 		s.amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "voucher", Create: []string{charter.Everyone}}}})
 		s.Wait(2 * second)
 		keyed := session.Txn{Then: []session.Action{voucher, addOne(creditor)}, IdempotencyKey: "once"}
@@ -155,11 +155,6 @@ func TestARepeatIsNotDeniedForTheKeyThatItHasCreated(t *testing.T) {
 			s.Fatalf("the verdict on its receipt is %+v, %v", v, err)
 		}
 		keyed.IdempotencyKey = "another"
-		if _, err := s.beginTxn(keyed)(); !errors.Is(err, session.ErrUnknown) {
-			s.Fatalf("the first rules cannot tell this payment from a repeat, and it hears %v", err)
-		}
-		s.amend(charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "3"})
-		s.Wait(2 * second)
 		if _, err := s.beginTxn(keyed)(); !errors.Is(err, session.ErrDenied) || s.onAccount(get(creditor), 1) != "1" {
 			s.Fatalf("another payment with that voucher hears %v", err)
 		}

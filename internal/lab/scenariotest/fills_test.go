@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -35,17 +34,8 @@ func loseWantsOfVersions(_, _ charter.ID, f frame.Frame) frame.Frame {
 	return f
 }
 
-// playFills runs a script under the last rules that keep no horizon, and under the first that do.
 func playFills(t *testing.T, script func(*scene)) {
-	t.Parallel()
-	for _, rules := range []string{"3", "4"} {
-		t.Run("rules"+rules, func(t *testing.T) {
-			play(t, sim.Setting{Rules: charter.FirstRules, Retention: 2 * second, Absence: 5 * second}, func(s *scene) {
-				s.amend(setTerm("rules", rules))
-				script(s)
-			})
-		})
-	}
+	play(t, sim.Setting{Retention: 2 * second, Absence: 5 * second}, script)
 }
 
 // overwrite puts a key some times, and waits until the ledger no longer has that.
@@ -134,8 +124,8 @@ func TestServersThatAreFillingWaitForThoseThatHaveTheVersions(t *testing.T) {
 
 // L2040: the state says that the versions were replaced under the longer term, so not even two whole members are believed.
 func TestNoWordCountsAgainstTheHorizonInTheState(t *testing.T) {
-	play(t, sim.Setting{Rules: charter.FirstRules, Retention: 2 * second}, func(s *scene) {
-		s.amend(setTerm("rules", "4"), setTerm("history", "3s"))
+	play(t, sim.Setting{Retention: 2 * second}, func(s *scene) {
+		s.amend(setTerm("history", "3s"))
 		s.overwrite("k", 3)
 		s.amend(setTerm("history", "1h"))
 		s.overwrite("k", 3)
@@ -261,53 +251,32 @@ func (s *scene) letCommit() {
 
 // L2041
 func TestALateCommitHidesNoVersionsFromAFill(t *testing.T) {
-	for _, rules := range []string{"3", "4"} {
-		t.Run("rules"+rules, func(t *testing.T) {
-			playPaymentsFromTheFirstRules(t, func(s *scene) {
-				s.amend(setTerm("rules", rules), setTerm("history", "3s"))
-				s.Wait(10 * second) // until all that the earlier rules have left has expired
-				s.amend(setTerm("history", "50s"))
-				key, home := s.commitLate(func() { s.Wait(50 * second) }), twoShards.Home(0)
-				s.refill(home[2])
-				if s.expectVersions(key, 5, home[2]); rules == "4" {
-					s.amend(setTerm("history", "3s"))
-					s.Wait(12 * second)
-					s.expectVersions(key, 1, home[:]...)
-				}
-			})
-		})
-	}
+	playPayments(t, func(s *scene) {
+		s.amend(setTerm("history", "3s"))
+		s.Wait(10 * second) // until all that the earlier rules have left has expired
+		s.amend(setTerm("history", "50s"))
+		key, home := s.commitLate(func() { s.Wait(50 * second) }), twoShards.Home(0)
+		s.refill(home[2])
+		s.expectVersions(key, 5, home[2])
+		s.amend(setTerm("history", "3s"))
+		s.Wait(12 * second)
+		s.expectVersions(key, 1, home[:]...)
+	})
 }
 
 // refillAfterHours refills a member after a commit that is three hours late. It returns the key that was put just before the commit, and the member.
-func (s *scene) refillAfterHours(rules string) (string, charter.ID) {
-	s.amend(setTerm("rules", rules))
-	shorten := sync.OnceFunc(func() { s.amend(setTerm("history", "90m")) })
-	if rules == "4" { // under earlier ones the puts would be refused
-		shorten()
-	}
+func (s *scene) refillAfterHours() (string, charter.ID) {
+	s.amend(setTerm("history", "90m"))
 	key, member := s.commitLate(func() { s.leapTo(3 * time.Hour) }), twoShards.Home(0)[2]
-	shorten()
 	s.refill(member)
 	return key, member
 }
 
 // L2041
 func TestACommitThatIsHoursLateHidesNoChanges(t *testing.T) {
-	t.Run("rules3", func(t *testing.T) {
-		playPaymentsFromTheFirstRules(t, func(s *scene) {
-			key, member := s.refillAfterHours("3")
-			stored := s.storedCopy(member)
-			if record, _ := stored.Records().Lookup([]byte(key)); s.versionsAt(member, key) < 5 && stored.Compacted() < record.Revision {
-				s.Error("the server would make claims about changes that it lacks")
-			}
-		})
-	})
-	t.Run("rules4", func(t *testing.T) {
-		playPaymentsFromTheFirstRules(t, func(s *scene) {
-			key, member := s.refillAfterHours("4")
-			s.expectVersions(key, 5, member)
-		})
+	playPayments(t, func(s *scene) {
+		key, member := s.refillAfterHours()
+		s.expectVersions(key, 5, member)
 	})
 }
 
@@ -467,9 +436,9 @@ func TestAFillEndsAtVersionsThatWereLostBeforeARecover(t *testing.T) {
 
 // W2250
 func TestADrainedServerIsNeededUntilTwoMembersAreWhole(t *testing.T) {
-	play(t, sim.Setting{Rules: charter.FirstRules, Retention: 2 * second}, func(s *scene) {
+	play(t, sim.Setting{Retention: 2 * second}, func(s *scene) {
 		isNeeded := func() bool {
-			return new(s.status()).MayNeed(chartertest.Amended(s.Charter(), setTerm("rules", "4")), a)
+			return new(s.status()).MayNeed(chartertest.Amended(s.Charter(), setTerm("rules", "6")), a)
 		}
 		s.overwrite("k", 5)
 		s.Tamper(loseWantsOfVersions)
