@@ -635,7 +635,7 @@ components:
         op: {type: string, enum: [put, delete, add]}
         writer: {type: string}
         firm: {type: string}
-        time: {type: string, format: date-time, description: By the writer's own clock.}
+        time: {type: string, format: date-time, description: As the writer gave it.}
         value_sha256: {type: string, description: "Of 16 random bytes and then the value, so that it gives no value away."}
         value_bytes: {type: integer}
         value: {type: string, description: "If it was asked for, is still kept, and is UTF-8."}
@@ -734,6 +734,7 @@ components:
         filling: {type: integer, description: "Shards for which it is fetching records, ledger or old versions."}
         starting: {type: boolean, description: It waits for the councillors to say whether its disk is old.}
         audit_lag_s: {type: number, description: The age of the oldest entry that it has yet to replay.}
+        no_time_s: {type: number, description: "For how long it has lacked the union's time, and so has taken no writes. Under 3 s counts as 0."}
         served: {type: integer, description: Operations since it started.}
         ops_s: {type: number}
         cpu_s: {type: number}

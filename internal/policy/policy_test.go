@@ -8,7 +8,6 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/policy"
-	"quayside.example/ledgerwatch/reference"
 )
 
 func lineup(leader, a, b int) policy.Lineup {
@@ -92,7 +91,7 @@ func run(ps *policy.Peers, now, length time.Duration, each func(now time.Duratio
 func TestOwnPauseIsNoEvidence(t *testing.T) {
 	ps := policy.Peers{FirmOf: firmOf}
 	p := ps.Watch(1, 0)
-	now := run(&ps, 0, time.Second, func(now time.Duration) { p.Pinged(now, chain.Incarnation{}, 1, false) }) + time.Minute
+	now := run(&ps, 0, time.Second, func(now time.Duration) { p.Pinged(now, chain.Incarnation{}, false) }) + time.Minute
 	if p.IsSilent(now) || p.IsSilent(run(&ps, now, 400*time.Millisecond, func(time.Duration) {})) {
 		t.Error("a peer is silent for the time that this server was paused")
 	}
@@ -151,7 +150,7 @@ func TestStallsOfAllPeersSoonStopBeingGrounds(t *testing.T) {
 	now := run(&ps, 0, time.Minute, func(now time.Duration) {
 		for id := range charter.ID(5) {
 			if p := ps.Watch(id, now); (now+time.Duration(id)*time.Second)%(5*time.Second) > 800*time.Millisecond {
-				p.Pinged(now, chain.Incarnation{}, 1, false)
+				p.Pinged(now, chain.Incarnation{}, false)
 			} else if p.IsSilent(now) {
 				lastGround = now
 			}
@@ -159,7 +158,7 @@ func TestStallsOfAllPeersSoonStopBeingGrounds(t *testing.T) {
 	})
 	run(&ps, now, 30*time.Second, func(now time.Duration) {
 		for _, p := range ps.All() {
-			p.Pinged(now, chain.Incarnation{}, 1, false)
+			p.Pinged(now, chain.Incarnation{}, false)
 		}
 	})
 	if lastGround > 5*time.Second || ps.Timeout() != 500*time.Millisecond {
@@ -194,7 +193,7 @@ func TestAServerStuttersOnlyBesideFirmsThatDoNot(t *testing.T) {
 		run(&ps, 0, 10*time.Second, func(now time.Duration) {
 			for id := range charter.ID(16) {
 				if !slices.Contains(c.slow, id) || now%(300*time.Millisecond) == 0 {
-					ps.Watch(id, now).Pinged(now, chain.Incarnation{}, 1, false)
+					ps.Watch(id, now).Pinged(now, chain.Incarnation{}, false)
 				}
 			}
 		})
@@ -227,21 +226,6 @@ func TestAServerStuttersForAsLongAsItIsTheLatest(t *testing.T) {
 		}
 		if ps.Watch(1, now).Stutters() != step.stutters {
 			t.Errorf("with syncs of %v beside %v, it should be %v that it stutters", step.own, step.others, step.stutters)
-		}
-	}
-}
-
-// W1202.
-func TestALatePingDoesNotSetAClockBack(t *testing.T) {
-	ps := policy.Peers{FirmOf: firmOf}
-	p, now := ps.Watch(1, 0), time.Minute
-	for _, c := range []struct{ behind, least, most time.Duration }{
-		{0, 0, 0}, {40 * time.Millisecond, 0, time.Millisecond}, {time.Second, 901 * time.Millisecond, time.Second},
-	} {
-		now += policy.PingEvery
-		p.Pinged(now, chain.Incarnation{}, reference.Time(now-c.behind), false)
-		if got := now - time.Duration(p.Clock(now)); got < c.least || got > c.most {
-			t.Errorf("a ping that is %v behind puts the clock %v behind", c.behind, got)
 		}
 	}
 }

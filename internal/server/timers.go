@@ -29,6 +29,8 @@ const (
 	longPause = 2 * time.Second
 	// clockJump is how far the wall clock may step before the incarnation ends.
 	clockJump = time.Second
+	// A server that has had no time for timelessFor says so, and again after each warnEvery. Councillors that all restart take less.
+	timelessFor, warnEvery = 3 * time.Second, time.Minute
 	// syncEvery is the longest that anything stays unsynced, even if nothing waits for it.
 	syncEvery = time.Second
 	// ageEvery is how often the newest writes may be made readable for the goroutines that supply other servers.

@@ -19,7 +19,9 @@ type Status struct {
 	// Voting counts the councillors that can decide. With fewer than Quorum, no member of a shard can be replaced.
 	Voting, Quorum int
 	AuditLag       time.Duration // the worst of the servers'
-	// RevisionsAhead is how far the revisions that the client has lately seen are ahead of most servers' clocks.
+	// KnowsTime says that enough councillors tell this client the union's time. Writes and fresh revisions need that.
+	KnowsTime bool
+	// RevisionsAhead is how far that time is ahead of most servers' clocks.
 	RevisionsAhead time.Duration
 }
 
@@ -43,8 +45,10 @@ type ServerStatus struct {
 	// Starting says that it waits for the councillors to say whether its disk is old.
 	Starting bool
 	Charter  int // the newest version that it has
-	// AwaitsTime says that it takes no writes, as others may have given out later revisions.
-	AwaitsTime bool
+	// NoTime is set if it lacks the union's time, and so takes no writes.
+	NoTime *frame.NoTime
+	// ShardAhead is how long one of its shards must wait for that time to reach its own.
+	ShardAhead time.Duration
 	// LeaseLeft is how long it may still serve, if too few councillors renew its lease. It is otherwise nil.
 	LeaseLeft *time.Duration
 	// Skew is the least by which its clock is ahead of this client's, or behind if negative. No delay can add to it.
@@ -113,7 +117,7 @@ func (s *Session) Status(since time.Duration) Status {
 			view.add(id, newReport(p.status))
 		}
 	}
-	status := Status{Quorum: c.Quorum(), Shards: make([]ShardStatus, len(s.shards))}
+	status := Status{KnowsTime: s.knowsTime(), Quorum: c.Quorum(), Shards: make([]ShardStatus, len(s.shards))}
 	for _, id := range c.Councillors() {
 		p, m := s.peer(id), c.Member(id)
 		one := CouncillorStatus{ID: id, Name: m.Name, Firm: c.FirmName(m.Firm), Reachable: reachable(p), Voting: p.voting, Height: p.height}
@@ -145,8 +149,8 @@ func (s *Session) Status(since time.Duration) Status {
 		status.Servers = append(status.Servers, one)
 	}
 	status.countSeats()
-	if usual := status.clock(); !usual.IsZero() && s.txns.clock.isKnown(s.host.Now()) {
-		status.RevisionsAhead = s.txns.clock.best.Wall().Sub(usual)
+	if usual := status.clock(); !usual.IsZero() && status.KnowsTime {
+		status.RevisionsAhead = s.earliest().Wall().Sub(usual)
 	}
 	status.explainRestores(c)
 	return status
@@ -162,7 +166,7 @@ func describeServer(c *charter.Charter, p *peer, now time.Duration) ServerStatus
 	v := ServerStatus{ID: p.id, Skew: p.skew, Name: m.Name, Firm: c.FirmName(m.Firm)}
 	if f := p.status; f != nil {
 		v.Starting, v.Charter, v.AuditLag, v.CPU, v.Sent, v.LogBytes = f.Starting, f.Charter, f.AuditLag, f.CPU, f.Sent, f.LogBytes
-		v.clock, v.LeaseLeft, v.lacksRoom, v.AwaitsTime = f.Clock.Wall(), f.LeaseLeft, f.LacksRoom, f.AwaitsTime
+		v.clock, v.LeaseLeft, v.lacksRoom, v.NoTime, v.ShardAhead = f.Clock.Wall(), f.LeaseLeft, f.LacksRoom, f.NoTime, f.ShardAhead
 		v.Served, v.DiskFree, v.DiskSize, v.PeakMemory, v.Age = f.Served, f.DiskFree, f.DiskSize, f.PeakMemory, now-p.answeredAt
 	}
 	return v
