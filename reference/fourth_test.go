@@ -20,15 +20,21 @@ func (b bank) sinceFourth(mended, before string) string {
 	return before
 }
 
-func newestBank(t *testing.T) bank {
+func newestBank(t *testing.T) bank { return bankUnder(t, reference.NewestRules) }
+
+func bankUnder(t *testing.T, rules int) bank {
 	b := newBank(t)
-	b.Amend(chartertest.Amended(founded, setRules(reference.NewestRules)))
+	b.Amend(chartertest.Amended(founded, setRules(rules)))
 	return b
 }
 
 // guardedPayment has all three shards prepare a payment that only compares a key of the third, and returns their votes.
-func (b bank) guardedPayment() (t *reference.Txn, votes []reference.Receipt) {
-	t = b.Sign("c1", reference.Txn{If: isAbsent(elsewhere), Actions: b.payment(10, 0).Actions})
+func (b bank) guardedPayment() (*reference.Txn, []reference.Receipt) {
+	return b.guardedPaymentDecidedAt(payer)
+}
+
+func (b bank) guardedPaymentDecidedAt(key string) (t *reference.Txn, votes []reference.Receipt) {
+	t = b.Sign("c1", reference.Txn{DecidingKey: []byte(key), If: isAbsent(elsewhere), Actions: b.payment(10, 0).Actions})
 	for s := range charter.Shard(shards) {
 		votes = append(votes, b.Prepare(t, s).Receipt())
 	}
@@ -46,7 +52,7 @@ func (b bank) recoverEmpty(s charter.Shard) {
 // L2004.
 func TestARecoveredShardDoesNotAbortWhatAnotherHasCommitted(t *testing.T) {
 	underRules(t, func(b bank, _ bool) {
-		payment, votes := b.guardedPayment()
+		payment, votes := b.guardedPaymentDecidedAt(payee)
 		outcome := b.Ask(payment, 1, votes...)
 		b.recoverEmpty(2)
 		lost := b.Ask(payment, 2)
@@ -61,7 +67,7 @@ func TestARecoveredShardDoesNotAbortWhatAnotherHasCommitted(t *testing.T) {
 
 // L2004. The payer's shard aborts on the word of the payee's, which must then stand by it.
 func TestAShardInDoubtDoesNotCommitByWhatWasLost(t *testing.T) {
-	b := newestBank(t)
+	b := bankUnder(t, charter.FourthRules)
 	payment, votes := b.guardedPayment()
 	lostOutcome := b.Ask(payment, 2, votes...).Receipt()
 	b.recoverEmpty(2)
@@ -176,7 +182,7 @@ func TestWhatABlindClientMayAddDoesNotDependOnTheBalance(t *testing.T) {
 
 // H2300. The payee's shard never begins the era that was signed for it.
 func TestAShardInDoubtBelievesOneWhoseRecoverWasNotUsed(t *testing.T) {
-	b := newestBank(t)
+	b := bankUnder(t, charter.FourthRules)
 	payment, votes := b.guardedPayment()
 	b.Ask(payment, 1, votes...)
 	b.recoverEmpty(2)
@@ -196,7 +202,7 @@ func TestFreedKeysLeaveRoomForOtherTransactions(t *testing.T) {
 		wide = append(wide, reference.Action{Op: reference.Get, Key: []byte(on(0, "line"+strconv.Itoa(i)+"/"))})
 	}
 	for range 300 {
-		if v := b.Prepare(b.txn(wide...), 0); v.Vote.State != reference.Committed {
+		if v := b.Commit(b.txn(wide...)); v.Vote.State != reference.Committed {
 			t.Fatal("a wide transaction is", v.Vote.State)
 		}
 	}

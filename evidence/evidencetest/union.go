@@ -71,6 +71,11 @@ func (u *Union) Run(shard charter.Shard, calls ...referencetest.Call) *reference
 	ledger := referencetest.Ledger{Charter: u.Charter, Shard: shard, Era: s.Era, Head: s.Machine.Point()}
 	e := ledger.Append(u.Now, calls...)
 	o := must(s.Machine.Run(e))
+	if u.Charter.Rules() >= charter.FifthRules {
+		for _, p := range s.Members {
+			p.Stamp = max(p.Stamp, u.Now)
+		}
+	}
 	for _, c := range o.Changes {
 		if c.Sum != nil {
 			u.Values[c.Record.Value] = c.Sum
@@ -78,6 +83,15 @@ func (u *Union) Run(shard charter.Shard, calls ...referencetest.Call) *reference
 	}
 	s.entries[o.Point], s.outcomes[o.Point], s.Outcomes = e, o, append(s.Outcomes, o)
 	return o
+}
+
+// Truncate has a shard lose all but so many of its first entries.
+func (u *Union) Truncate(shard charter.Shard, entries int) {
+	s := u.Shards[shard]
+	s.Machine, s.Outcomes = must(reference.Open(s.Checker, shard, s.State, reference.Checkpoint{}, epoch.Notarize)), s.Outcomes[:entries]
+	for _, o := range s.Outcomes {
+		must(s.Machine.Run(s.entries[o.Point]))
+	}
 }
 
 // Data returns a key's, or "absent".
@@ -113,6 +127,9 @@ func (u *Union) Sign(client string, t reference.Txn) *reference.Txn {
 	signer := referencetest.NewClient(u.Charter, client, 0).Signer
 	if t.Client, t.Nonce, t.Time = signer.Member, u.draw(), u.Now; t.Deadline == 0 {
 		t.Deadline = u.Now + reference.Time(time.Second)
+	}
+	if t.Birth == 0 && u.Charter.Rules() >= charter.FifthRules {
+		t.Birth = u.Now
 	}
 	reference.SignTxns(signer, []*reference.Txn{must(&t, t.Close())})
 	return &t
@@ -157,11 +174,14 @@ func (u *Union) Ask(t *reference.Txn, s charter.Shard, receipts ...reference.Rec
 	return u.Step(referencetest.Call{Request: t.Ask(u.Charter.Home(s)[0], s, receipts...)})
 }
 
-// Commit prepares a transaction on all its shards, brings each all the votes, and returns what the last then says.
+// Commit prepares a transaction on all its shards, brings each all the votes or the decider's word, and returns what the last then says.
 func (u *Union) Commit(t *reference.Txn) (last Voted) {
 	var receipts []reference.Receipt
 	for _, s := range t.Shards(u.Charter) {
 		receipts = append(receipts, u.Prepare(t, s).Receipt())
+	}
+	if t.HasDecider() {
+		receipts = []reference.Receipt{u.Ask(t, t.Decider(u.Charter), receipts...).Receipt()}
 	}
 	for _, s := range t.Shards(u.Charter) {
 		last = u.Ask(t, s, receipts...)
