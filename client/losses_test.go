@@ -13,7 +13,7 @@ import (
 
 // H3447. The wait for leases does not use up a restore's hour, and the old members may serve until it ends.
 func TestARestoreMayHaveLostWritesUntilItsLeasesEnded(t *testing.T) {
-	c, _ := chartertest.New(4, 4, 1, 1, func(d *charter.Draft) { d.Rules = charter.FourthRules })
+	c, _ := chartertest.New(4, 4, 1, 1, func(d *charter.Draft) { d.Rules = charter.FifthRules })
 	noon := time.Date(2027, 1, 31, 12, 0, 0, 0, time.UTC)
 	c = chartertest.Amended(c, charter.Change{
 		Kind: charter.Recover, Epoch: 1, Term: noon.Format(time.RFC3339), Seats: []string{"s1", "s2", "s3"}, Base: charter.FormatBase(90, wire.Hash{9}),

@@ -54,7 +54,6 @@ bad disks and disasters.`,
 	cmd.Flags().BoolVar(&opts.Frames, "frames", false, "print every frame too")
 	// This puts the condition of imports under faults. Off by default, as it changes what each seed does. Turn it on after a change to
 	// conditions or deletes. There is no gain to measure (journal/bug-w57-late-import-undoes-a-delete.md).
-	cmd.Flags().BoolVar(&opts.NewestRules, "newest-rules", false, "go by the newest rules, from the start or from amid the storm")
 	cmd.Flags().BoolVar(&opts.Payments, "payments", false, "have clients make payments across shards too")
 	cmd.Flags().BoolVar(&opts.Deals, "deals", false, "have clients make and repeat transactions of every kind, amid pauses, leaps of time and all amendments")
 	cmd.Flags().BoolVar(&opts.Readers, "readers", false, "have clients take snapshots, list and watch too")

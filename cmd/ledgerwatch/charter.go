@@ -62,13 +62,8 @@ func draftCommand() *cobra.Command {
 	limit(&d.Limits.Absence, "absence", charter.DefaultAbsence, "how long a stand-in waits for an absent server before it fetches the records")
 	limit(&d.Limits.History, "history", charter.DefaultHistory, "how long a record's version is kept after it has been replaced")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		if d.Limits.Lease == charter.Duration(charter.DefaultLease) { // programs that lack rules 4 refuse the field
-			d.Limits.Lease = 0
-		}
-		if err := reference.Knows(int(d.Rules)); err != nil {
+		if err := drafting.CheckFoundingRules(d.Rules); err != nil {
 			return err
-		} else if d.Rules == charter.FirstRules {
-			d.Rules = 0 // which leaves the field out, so that programs which lack it can read the file
 		}
 		if _, err := os.Lstat(args[0]); err == nil {
 			return fmt.Errorf("%s exists: a charter is never overwritten, so choose another path", args[0])

@@ -16,7 +16,6 @@ import (
 	"quayside.example/ledgerwatch/internal/drafting"
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/internal/textfile"
-	"quayside.example/ledgerwatch/reference"
 )
 
 func signCommand() *cobra.Command {
@@ -59,7 +58,7 @@ With --client-key the union is first asked whether it is ready, as "charter publ
 		case d.Pending == nil && (s.Version > 0 || expects("amendment")):
 			return fmt.Errorf("no amendment is pending, and %d are in force: there is nothing to sign", s.Version)
 		case d.Pending == nil:
-			if err := reference.Knows(int(max(d.Rules, charter.FirstRules))); err != nil {
+			if err := drafting.CheckFoundingRules(d.Rules); err != nil {
 				return err
 			}
 			if err := drafting.Sign(d, key); err != nil {

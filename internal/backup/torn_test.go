@@ -67,7 +67,7 @@ func TestTheTransactionsThatARecoverTearsAreListed(t *testing.T) {
 func TestASearchForTearsGoesOnBeyondAnExpiredVersion(t *testing.T) {
 	t.Parallel()
 	u := labtest.InProcess(t, 4, 4, 1, 2, func(d *charter.Draft) {
-		d.Rules, d.Limits.Retention, d.Limits.History = charter.FourthRules, charter.Duration(time.Second), charter.Duration(time.Second)
+		d.Rules, d.Limits.Retention, d.Limits.History = charter.FifthRules, charter.Duration(time.Second), charter.Duration(time.Second)
 	})
 	caller, busy := u.Client("c1"), []byte(referencetest.Key(u.Charter, 0, "busy"))
 	paid, err := caller.Txn(labtest.Context(t), client.Txn{Then: []client.Action{

@@ -27,37 +27,13 @@ func booker(d door) func(rate string) (*etcd.TxnResponse, error) {
 // W2704.
 func TestATxnWithOtherReadsOfThePastIsNoRepeat(t *testing.T) {
 	t.Parallel()
-	bookAtTwoRates(t, charter.FourthRules)
-}
-
-// W2704.
-func TestOtherReadsOfThePastAreNoRepeatUnderEarlierRules(t *testing.T) {
-	t.Parallel()
-	bookAtTwoRates(t, charter.FourthRules-1)
-}
-
-func bookAtTwoRates(t *testing.T, rules uint16) {
-	_, g := serving(t, 1, func(d *charter.Draft) { d.Rules = rules })
+	_, g := serving(t, 1)
 	book := booker(door{t, g})
 	if first, again := must(book("eur")), must(book("eur")); again.Header.Revision != first.Header.Revision {
 		t.Error("the repeat has applied")
 	}
 	if _, err := book("gbp"); status.Code(err) != codes.InvalidArgument {
 		t.Error("another Txn ends with", err)
-	}
-}
-
-func TestATxnThatReadsThePastIsRepeatedAcrossTheSwitch(t *testing.T) {
-	t.Parallel()
-	u, g := serving(t, 1, underThirdRules)
-	at := int64(door{t, g}.put("eur", "1.10"))
-	book := func(c *etcd.Client) int64 {
-		return must(c.Txn(named(t, "once")).Then(etcd.OpGet("eur", etcd.WithRev(at)), etcd.OpPut("trade", "booked")).Commit()).Header.Revision
-	}
-	first := book(dial(t, g, nil))
-	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "4"})
-	if book(dial(t, open(t, u.config(t, "c1")), nil)) != first {
-		t.Error("the repeat has applied")
 	}
 }
 

@@ -116,7 +116,7 @@ func (l *lookout) status(ctx context.Context) Status {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("Revisions are %v ahead of the servers' clocks, and cannot go back. Disks keep ledgers and garbage that much longer: see that they have room.", ahead))
 	}
 	status.Warnings = append(status.Warnings, leaseWarnings(c, polled.Servers)...)
-	status.Warnings = append(status.Warnings, rulesWarnings(c, polled.Servers)...)
+	status.Warnings = append(status.Warnings, rulesWarnings(c)...)
 	for _, d := range duties(c, polled, (*client.ShardStatus).Discardable) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%s takes no part in some shards, since its copies may have final writes that they lack. "+
 			"Back it up, stop it, run `ledgerwatch discard --data DIR %s`, and start it.", d.Server, ListShards(d.Shards)))
@@ -206,19 +206,12 @@ func leaseWarnings(c *charter.Charter, servers []client.ServerStatus) []string {
 		"See that %d councillors run, and that these servers reach them.", strings.Join(overdue, ", "), left.Truncate(time.Second), c.LeaseQuorum())}
 }
 
-// rulesWarnings advises a switch once every server is ready for it, since later rules mend wrong answers.
-func rulesWarnings(c *charter.Charter, servers []client.ServerStatus) []string {
-	known := reference.NewestRules
-	for _, s := range servers {
-		if c.Member(s.ID).Standing == charter.Active {
-			known = min(known, s.Build.Rules)
-		}
+// rulesWarnings says why no call is served, if that is for the union's rules.
+func rulesWarnings(c *charter.Charter) []string {
+	if err := reference.Serves(c.Rules()); err != nil {
+		return []string{fmt.Sprintf("Every call is refused, since %v.", err)}
 	}
-	if known <= c.Rules() {
-		return nil
-	}
-	return []string{fmt.Sprintf("The union goes by rules %d, whose faults the changelog lists. Every server is ready for later ones: "+
-		"once all gateways and Go programs are too, amend `set-term rules %d`.", c.Rules(), known)}
+	return nil
 }
 
 func textOf(err error) string {

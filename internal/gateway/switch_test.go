@@ -13,20 +13,11 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// These tests are about copies of one call that go by different rules or programs.
-
-func underThirdRules(d *charter.Draft) { d.Rules = charter.FourthRules - 1 }
-
-// switchRules returns a gateway that knows of rules 4.
-func (u union) switchRules(t *testing.T, besides ...charter.Change) door {
-	u.Amend(append(besides, charter.Change{Kind: charter.SetTerm, Name: "rules", Term: fmt.Sprint(charter.FourthRules)})...)
-	return door{t, open(t, u.config(t, "c1"))}
-}
+// These tests are about copies of one call that take different forms.
 
 // guarded is [guardedPayment].
 var guarded = client.Txn{
@@ -34,36 +25,24 @@ var guarded = client.Txn{
 	Then: []client.Action{{Kind: client.Add, Key: []byte("acct/a"), By: -1}, {Kind: client.Add, Key: []byte("acct/b"), By: 1, Floor: client.NoFloor}},
 }
 
-// L2500. The two tries are those of a gateway of 13fd760d, which a firm may run beside this one.
-func TestARepeatFindsTheMemosOfAnEarlierProgram(t *testing.T) {
-	t.Parallel()
-	u, g := serving(t, 4, underThirdRules)
-	d, c := door{t, g}, u.Client("c5")
-	d.openTheDay()
-	first, second := sendAsEarlierProgram(t, c, guarded, "old"), sendAsEarlierProgram(t, c, guarded, "older")
-	d.want(200, "PUT", "/v1/kv/day", "closed")
-	d.repeats(first, guardedPayment, "old")
-	u.switchRules(t).repeats(second, guardedPayment, "older")
-	d.holds("acct/a", "98")
-}
-
 // W2501 and W2502.
 func TestARepeatFindsItsChainWhateverTheRightsHaveBecome(t *testing.T) {
 	t.Parallel()
-	u, g := serving(t, 4, underThirdRules)
+	u, g := serving(t, 4)
 	d := door{t, g}
 	d.openTheDay()
 	paid := d.txn("then", guardedPayment, gateway.IdempotencyHeader, "one")
-	d = u.switchRules(t, charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "acct/b", Read: []string{charter.Everyone}}}})
+	u.Amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "acct/b", Read: []string{charter.Everyone}}}})
+	d = door{t, open(t, u.config(t, "c1"))}
 	d.repeats(paid.Revision, guardedPayment, "one")
 	d.want(403, "POST", gateway.TxnPath, guardedPayment, gateway.IdempotencyHeader, "two")
 	d.holds("acct/b", "1")
 }
 
 // W2503. The memo is the one that a gateway leaves which has heard of rules 4 sooner.
-func TestAGatewayOfEarlierRulesFindsTheOneMemo(t *testing.T) {
+func TestAGatewayFindsTheOneMemo(t *testing.T) {
 	t.Parallel()
-	u, g := serving(t, 4, underThirdRules)
+	u, g := serving(t, 4)
 	d, terms := door{t, g}, wire.Sum(guarded.Terms())
 	d.openTheDay()
 	paid := must(u.Client("c5").Txn(labtest.Context(t), client.Txn{Then: guarded.Then, IdempotencyKey: "one", IdempotencyBody: append(terms[:], byte(client.Then))}))
@@ -72,9 +51,9 @@ func TestAGatewayOfEarlierRulesFindsTheOneMemo(t *testing.T) {
 }
 
 // W2507. The transaction is the one that a gateway sends which has heard of rules 4 sooner.
-func TestAGatewayOfEarlierRulesFindsTheMemoOfABlankPut(t *testing.T) {
+func TestAGatewayFindsTheMemoOfABlankPut(t *testing.T) {
 	t.Parallel()
-	_, g := serving(t, 1, underThirdRules)
+	_, g := serving(t, 1)
 	d := door{t, g}
 	d.txn("then", `{"if": [{"key": "k", "create_revision": "0"}], "then": [{"put": "k", "value": ""}]}`, gateway.IdempotencyHeader, "one")
 	if got := d.want(200, "PUT", "/v1/kv/k", "", gateway.IdempotencyHeader, "one", "Content-Type", "application/json"); got.header.Get(gateway.RepeatedHeader) != "true" {
@@ -82,36 +61,11 @@ func TestAGatewayOfEarlierRulesFindsTheMemoOfABlankPut(t *testing.T) {
 	}
 }
 
-// sendAsEarlierProgram makes the two tries of a transaction that compares one value, which holds.
-func sendAsEarlierProgram(t *testing.T, c *client.Client, txn client.Txn, name string) uint64 {
-	day := txn.If[0].Key
-	terms := wire.Sum(txn.Terms())
-	try := client.Txn{If: []client.Compare{{Key: day, Relation: client.Less}}, Else: []client.Action{{Kind: client.Get, Key: day}}, IdempotencyKey: name, IdempotencyBody: terms[:]}
-	try.Then = []client.Action{{Kind: client.Delete, Key: day}} // never taken; a caller's transaction that only reads would leave no memo
-	read := must(c.Txn(labtest.Context(t), try))
-	try.If, try.Then = []client.Compare{{Key: day, Number: int64(read.Effects[0].Revision)}}, txn.Then
-	try.IdempotencyKey = fmt.Sprint(wire.Sum([]byte(name)), "\n", 1)
-	return must(c.Txn(labtest.Context(t), try)).Revision
-}
-
-// L3362.
-func TestAnOldGatewaysTxnThatReadsThePastAppliesOnce(t *testing.T) {
-	t.Parallel()
-	u, g := serving(t, 4, underThirdRules)
-	at := int64(door{t, g}.put("day", "open"))
-	booking := client.Txn{If: guarded.If, Then: []client.Action{{Kind: client.Put, Key: []byte("booked"), Value: []byte("yes")}}}
-	first, c := sendAsEarlierProgram(t, u.Client("c5"), booking, "once"), dial(t, u.switchRules(t).Gateway, nil)
-	again := c.Txn(named(t, "once")).If(etcd.Compare(etcd.Value("day"), "=", "open")).Then(etcd.OpGet("day", etcd.WithRev(at)), etcd.OpPut("booked", "yes"))
-	if uint64(must(again.Commit()).Header.Revision) != first {
-		t.Error("the repeat has applied")
-	}
-}
-
 // W3421. The idempotency key is also used for the compared key, which is another record.
 func TestARepeatThatReadsThePastIgnoresAnotherRecordsMemo(t *testing.T) {
 	t.Parallel()
-	u, _ := serving(t, 4, underThirdRules)
-	d := u.switchRules(t)
+	_, g := serving(t, 4)
+	d := door{t, g}
 	c := dial(t, d.Gateway, nil)
 	for _, expected := range []string{"open", "closed"} {
 		past := etcd.OpGet("day", etcd.WithRev(int64(d.put("day", "open"))))
@@ -150,21 +104,6 @@ func TestARepeatInAnotherFormGetsItsOutcomeWithoutRights(t *testing.T) {
 	}
 }
 
-// W3426. Both c1 and c5 are the first firm's.
-func TestAClientWithoutRightsDeniesNoWriteOfItsFirmUnderEarlierRules(t *testing.T) {
-	t.Parallel()
-	u, _ := serving(t, 4, underThirdRules, func(d *charter.Draft) {
-		d.Access = []charter.Rule{{Prefix: "desk", Read: []string{charter.Everyone}, Write: []string{"c1"}}}
-	})
-	txn := client.Txn{Then: []client.Action{{Kind: client.Put, Key: []byte("desk")}}, IdempotencyKey: "once"}
-	must(u.Client("c1").Txn(labtest.Context(t), txn))
-	for name, want := range map[string]error{"c5": client.ErrUnknown, "c2": client.ErrDenied} {
-		if _, err := u.Client(name).Txn(labtest.Context(t), txn); !errors.Is(err, want) {
-			t.Errorf("%s hears: %v", name, err)
-		}
-	}
-}
-
 // W3422.
 func TestATxnThatReadsThePastPutsNoReservedKey(t *testing.T) {
 	t.Parallel()
@@ -176,9 +115,9 @@ func TestATxnThatReadsThePastPutsNoReservedKey(t *testing.T) {
 	}
 }
 
-func TestAKeyThatIsOnlyComparedKeepsNoMemoUnderEarlierRules(t *testing.T) {
-	knownbug.Open(t, "W3424", "another record's write")
-	u, g := serving(t, 4, underThirdRules)
+func TestAKeyThatIsOnlyComparedKeepsNoMemo(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 4)
 	door{t, g}.put("day", "open")
 	c := u.Client("c5")
 	for _, key := range []string{"b", "c"} {
@@ -189,9 +128,9 @@ func TestAKeyThatIsOnlyComparedKeepsNoMemoUnderEarlierRules(t *testing.T) {
 	}
 }
 
-func TestAnIdempotencyKeyTakesNoRoomFromComparesUnderEarlierRules(t *testing.T) {
-	knownbug.Open(t, "H3423", "within the limits")
-	u, _ := serving(t, 4, underThirdRules)
+func TestAnIdempotencyKeyTakesNoRoomFromCompares(t *testing.T) {
+	t.Parallel()
+	u, _ := serving(t, 4)
 	txn := client.Txn{Else: []client.Action{{Kind: client.Put, Key: []byte("{a}")}}, IdempotencyKey: "once"}
 	for i := range 100 {
 		txn.If = append(txn.If, client.Compare{Key: fmt.Appendf(nil, "{a}%400d", i), Target: client.Value})

@@ -6,7 +6,7 @@ import (
 )
 
 // MayClaim reports whether it has a seat and the records, so that it can be expected to make claims in this epoch.
-func (m *Member) MayClaim() bool { return m.isFull() }
+func (m *Member) MayClaim() bool { return m.isFull() && !m.srv.Checker.Charter().AwaitsUpgrade() }
 
 // Settled returns the newest receipt of this epoch, and a revision through which that ledger is settled in some spans. They are nil and 0 if there is none.
 //

@@ -36,7 +36,7 @@ func TestACopyWhoseNewestReceiptIsAnErasBaseRanksInThatEra(t *testing.T) {
 
 // L564. It needs that to be given the ledger, should its records be the last.
 func TestAnAdoptedDiskKeepsItsLastSeat(t *testing.T) {
-	union, _ := chartertest.New(4, 4, 1, 1, func(d *charter.Draft) { d.Rules = charter.FourthRules })
+	union, _ := chartertest.New(4, 4, 1, 1, func(d *charter.Draft) { d.Rules = charter.FifthRules })
 	successor, err := union.Succeed(chartertest.Succession(union, time.Unix(1<<30, 0), []string{"empty"}))
 	if err != nil {
 		t.Fatal(err)

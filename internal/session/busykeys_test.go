@@ -64,7 +64,7 @@ func TestAGetShowsNoPaymentWithoutOneThatWasSeenBeforeItBegan(t *testing.T) {
 }
 
 // W1220. Before rules 3, a step that is sent again marks a key as settled that others hold.
-func TestAGetIsNotStaleUnderTheFirstRules(t *testing.T) {
+func TestAGetIsNotStaleAfterAStepIsSentAgain(t *testing.T) {
 	b := newBank(t, 3)
 	own := session.Action{Key: []byte(b.key(0, "own")), By: 1}
 	b.do(put(string(own.Key), "0"))
@@ -76,7 +76,7 @@ func TestAGetIsNotStaleUnderTheFirstRules(t *testing.T) {
 	reading := b.start(get(b.key(0, "account")))
 	b.run(200 * time.Millisecond)
 	finishSeen()
-	if got := b.wait(reading, nil).Value; string(got) != "90" || b.union.Charter().Rules() != charter.FirstRules {
+	if got := b.wait(reading, nil).Value; string(got) != "90" {
 		t.Errorf("under rules %d the payee has the money, and the payer %s", b.union.Charter().Rules(), got)
 	}
 }

@@ -39,7 +39,6 @@ func TestPaymentsGoOnOnceNewCouncillorsHaveCertifiedTheEpochs(t *testing.T) {
 // H2062. No block of the larger council is certified here.
 func TestPaymentsGoOnWhileAFirmJoins(t *testing.T) {
 	b := newBank(t, 3)
-	b.amend(charter.Change{Kind: charter.SetTerm, Name: "rules", Term: fmt.Sprint(charter.FourthRules)})
 	b.amend(chartertest.AddFirm("f5"), chartertest.AddCouncillor("f5"))
 	b.restart(nil)
 	b.run(3 * time.Second)

@@ -70,7 +70,10 @@ func theseus(t *trial) {
 	t.expectService(changes, "every founding server had gone")
 }
 
-// firmJoinsAndLeaves also has the rules change, and a firm and a councillor change their keys. No call may fail.
+// anotherTerm is an amendment that every shard's state must take up.
+const anotherTerm = "set-term quota-mib 200000"
+
+// firmJoinsAndLeaves also has a term change, and a firm and a councillor change their keys. No call may fail.
 func firmJoinsAndLeaves(t *trial) {
 	by := func(keys string, change string) { must(t.amendBy(strings.Fields(keys), change)) }
 	sit := func(name string) {
@@ -78,7 +81,7 @@ func firmJoinsAndLeaves(t *trial) {
 		t.spawn(name, "council", "--charter", name+".json")
 	}
 	since := t.now()
-	by("f1 f2 f3", fmt.Sprint("set-term rules ", t.view().Build.Rules))
+	by("f1 f2 f3", anotherTerm)
 	by("f1 f2 f3", fmt.Sprintf("add-firm f5 %s council-f5 %s --address %s", t.keygen("f5"), t.newCouncillorKey("council-f5"), t.newAddress()))
 	sit("council-f5")
 	by("f1 f2 f3 f5", t.addServer("n5", "f5"))
@@ -95,10 +98,10 @@ func firmJoinsAndLeaves(t *trial) {
 	t.noneFails(changes, since, callTimeout)
 }
 
-// relapse restores a disk from before a change of rules, and before seats moved to its server and from it.
+// relapse restores a disk from before a change of terms, and before seats moved to its server and from it.
 func relapse(t *trial) {
 	t.prepare(copied, "s2")
-	t.amend(fmt.Sprint("set-term rules ", t.view().Build.Rules))
+	t.amend(anotherTerm)
 	t.amendByAll("drain-server s1", t.addServer("n2", "f2"))
 	t.serve("n2")
 	t.expectUnseated("s1", "drained")

@@ -17,7 +17,7 @@ const mostSlips = 124
 // mixedScenarios add payments of every width, with compared values and idempotency keys, and kill gateways amid them.
 func mixedScenarios() []scenario {
 	return []scenario{
-		{name: "mixed-amendments", firms: 4, shards: 16, flags: firstRules, seatsChange: true, payments: usualPayments, script: mixed(everyAmendment)},
+		{name: "mixed-amendments", firms: 4, shards: 16, seatsChange: true, payments: usualPayments, script: mixed(everyAmendment)},
 		{name: "mixed-recovery", firms: 4, shards: 8, disks: neverAbsent, manyDisks: true, seatsChange: true, payments: usualPayments, script: mixed(twoDisksLost)},
 		{name: "mixed-time", firms: 4, servers: 8, shards: 16, flags: allTakeOrders, forgetful: true, payments: usualPayments, script: mixed(pausesAndLeaps)},
 		{name: "mixed-races", firms: 4, shards: 16, flags: "--rtt 20ms", payments: usualPayments, script: mixed(races)},
@@ -113,7 +113,7 @@ func everyAmendment(m *mixer) {
 		m.settle()
 	}
 	amend("add-client extra " + m.keygen("extra") + " --firm f1")
-	amend(fmt.Sprint("set-term rules ", m.view().Build.Rules))
+	amend(anotherTerm)
 	amend("revoke-client extra", "set-term retention 10s", "set-term quota-mib 100000")
 	m.repeatWithoutRights()
 	amend(fmt.Sprintf("add-firm f5 %s council-f5 %s --address %s", m.keygen("f5"), m.newCouncillorKey("council-f5"), m.newAddress()))

@@ -23,7 +23,7 @@ func paymentScenarios() []scenario {
 	all := []scenario{
 		{name: "storm", script: storm},
 		{name: "storm-moves", flags: "--absence 4s --rtt 20ms --retention 5s", seatsChange: true, script: storm},
-		{name: "storm-amendments", firms: 6, shards: 4, flags: firstRules, seatsChange: true, script: stormOfAmendments},
+		{name: "storm-amendments", firms: 6, shards: 4, seatsChange: true, script: stormOfAmendments},
 		{name: "two-wipes", firms: 4, shards: 8, disks: neverAbsent, manyDisks: true, seatsChange: true, script: loseTogether(empty, "s1", "s2")},
 		{name: "amnesia", firms: 4, shards: 8, disks: catchesUp, script: amnesia(copied)},
 		{name: "compaction", firms: 4, shards: 4, flags: "--retention 2s", forgetful: true, script: compaction},
@@ -41,7 +41,7 @@ func paymentScenarios() []scenario {
 		{name: "rights", firms: 4, shards: 4, script: rights},
 		{name: "graceful", script: graceful},
 		{name: "failover", script: failover},
-		{name: "firms", firms: 4, shards: 8, flags: "--rules 3", seatsChange: true, script: firmJoinsAndLeaves},
+		{name: "firms", firms: 4, shards: 8, seatsChange: true, script: firmJoinsAndLeaves},
 	}
 	for i := range all {
 		all[i].name, all[i].payments = "pay-"+all[i].name, max(all[i].payments, usualPayments)

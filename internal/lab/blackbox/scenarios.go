@@ -25,9 +25,6 @@ type scenario struct {
 	sequel                 func(*trial) // played once the load has ended and been read back
 }
 
-// firstRules founds a union that can still switch its rules.
-const firstRules = "--rules 1"
-
 func scenarios(lies []behaviour) []scenario {
 	// In a union of four, every three servers share shards, in every order of leading.
 	several := func(name string, script func(*trial)) scenario {
@@ -47,7 +44,7 @@ func scenarios(lies []behaviour) []scenario {
 		{name: "storm-busy", firms: 4, shards: 1, flags: "--cache-mib 1", mix: mix{rate: 600}, script: storm},
 		{name: "storm-short-retention", firms: 5, shards: 2, flags: "--retention 2s --patience 1s", mix: mix{rate: 400}, script: storm},
 		{name: "storm-refills", firms: 4, shards: 2, mix: mix{rate: 400}, disks: catchesUp, script: stormOfRefills},
-		{name: "storm-amendments", firms: 6, shards: 4, flags: firstRules, seatsChange: true, script: stormOfAmendments},
+		{name: "storm-amendments", firms: 6, shards: 4, seatsChange: true, script: stormOfAmendments},
 		moving(scenario{name: "storm-moves", script: storm}),
 		several("storm-two-disks", stormOfDisks),
 		moving(several("storm-two-disks-moves", stormOfDisks)),
@@ -90,8 +87,8 @@ func scenarios(lies []behaviour) []scenario {
 		{name: "kept-receipts", firms: 4, shards: 4, script: keptReceipts},
 		{name: "gone-back", firms: 4, shards: 2, disks: goneBack, ruinous: true, script: allGoBack},
 		{name: "theseus", firms: 4, shards: 6, seatsChange: true, script: theseus},
-		{name: "firms", firms: 4, shards: 8, flags: firstRules, seatsChange: true, script: firmJoinsAndLeaves},
-		{name: "relapse", shards: 6, flags: firstRules, disks: catchesUp, seatsChange: true, script: relapse},
+		{name: "firms", firms: 4, shards: 8, seatsChange: true, script: firmJoinsAndLeaves},
+		{name: "relapse", shards: 6, disks: catchesUp, seatsChange: true, script: relapse},
 		{name: "absences", shards: 6, flags: "--absence 4s", disks: catchesUp, script: absences},
 		{name: "interlude", firms: 4, shards: 1, flags: "--retention 10s", disks: catchesUp, script: interlude},
 		{name: "rot", firms: 4, shards: 2, disks: damageStops, script: rot},

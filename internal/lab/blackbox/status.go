@@ -10,7 +10,6 @@ import (
 // A view is one gateway's /v1/status.
 type view struct {
 	Firm     string
-	Build    struct{ Rules int }
 	Shards   int
 	Serving  int
 	AtHome   int `json:"at_home"`

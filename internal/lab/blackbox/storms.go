@@ -94,7 +94,7 @@ func stormOfRefills(t *trial) {
 // stormOfAmendments changes the rules and the servers amid faults that lose no disk.
 func stormOfAmendments(t *trial) {
 	s := t.shuffled()
-	for _, change := range []string{"drain-server " + s[0], fmt.Sprint("set-term rules ", t.view().Build.Rules), "evict-server " + s[1]} {
+	for _, change := range []string{"drain-server " + s[0], anotherTerm, "evict-server " + s[1]} {
 		t.mend()
 		t.amend(change)
 		t.evicted[s[1]] = strings.HasPrefix(change, "evict")

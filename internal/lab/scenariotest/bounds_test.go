@@ -13,7 +13,7 @@ import (
 
 // H2620. Alice starts anew, and so has no session.
 func TestAFirmFarBeyondItsQuotaIsDeniedAndMayDelete(t *testing.T) {
-	play(t, sim.Setting{Rules: charter.FourthRules}, func(s *scene) {
+	play(t, sim.Setting{}, func(s *scene) {
 		s.amend(charter.Change{Kind: charter.SetTerm, Name: "quota-mib", Term: "4"})
 		s.Wait(2 * second)
 		for _, key := range []string{"a", "b", "c"} {
@@ -36,7 +36,7 @@ func TestAFirmFarBeyondItsQuotaIsDeniedAndMayDelete(t *testing.T) {
 
 // C2622. The shard with the values does not know the branch.
 func TestATransactionThatWouldGetTooMuchHasNoEffect(t *testing.T) {
-	playUnderRules(t, 2, func(s *wideScene) {
+	playCarried(t, 2, func(s *wideScene) {
 		record := []byte(s.key(1, 0))
 		txn := session.Txn{If: []session.Compare{{Key: record}}, Then: []session.Action{{Kind: reference.Put, Key: record, Value: []byte("made")}}}
 		for i := range 5 {

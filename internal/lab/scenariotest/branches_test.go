@@ -128,7 +128,7 @@ func TestALateStandInDoesNotFillOverAShorterBranch(t *testing.T) {
 
 // W2743: the restored shard is the same whether or not the key was created after the backup. If it was not, it must begin at version 1.
 func TestANewKeyOnARestoredShardBeginsAtVersionOne(t *testing.T) {
-	play(t, sim.Setting{Rules: charter.FourthRules}, func(s *scene) {
+	play(t, sim.Setting{}, func(s *scene) {
 		s.loseAllSince(func() {})
 		s.put(alice, "new", "first")
 		if version := s.must(alice, get("new")).Version; version != 1 {

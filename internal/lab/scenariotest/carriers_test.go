@@ -142,7 +142,7 @@ func TestARepeatIsUnknownWhileAShardHasNotReachedItsRevision(t *testing.T) {
 }
 
 func TestARepeatIsNotDeniedForTheKeyThatItHasCreated(t *testing.T) {
-	playPaymentsFromTheFirstRules(t, func(s *scene) {
+	playPayments(t, func(s *scene) {
 		s.amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "voucher", Create: []string{charter.Everyone}}}})
 		s.Wait(2 * second)
 		keyed := session.Txn{Then: []session.Action{voucher, addOne(creditor)}, IdempotencyKey: "once"}

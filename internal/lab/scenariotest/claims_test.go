@@ -7,7 +7,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/reference"
@@ -80,7 +79,7 @@ func (s *scene) lagClaims(slow, silent charter.ID) {
 
 // K11. Both honest members have filled since, so they have the old version only from others.
 func TestALieAboutAVersionFromBeforeTheEpochIsProven(t *testing.T) {
-	play(t, sim.Setting{Rogue: a, Rules: charter.FourthRules}, func(s *scene) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
 		then := s.put(alice, "k", "then")
 		for i := range 80 {
 			s.put(alice, "k", fmt.Sprint(i))
@@ -118,14 +117,6 @@ func (s *scene) convictUnbeknownToTheLeader() {
 	s.await("the lie is proven", 10*second, func() bool { return s.Node(c).Docket().IsExposed(b) })
 }
 
-func TestAProvenClaimerLosesItsSeatUnderAnOlderLeader(t *testing.T) {
-	knownbug.Open(t, "A2763", "not so that it is replaced")
-	play(t, sim.Setting{Rogue: b, Rules: charter.FirstRules}, func(s *scene) {
-		s.convictUnbeknownToTheLeader()
-		s.await("it is replaced", 60*second, func() bool { return !s.isSeated(b) })
-	})
-}
-
 // A2763.
 func TestAProvenClaimerLosesItsSeatOnceItIsEvictedOrItsLeaderUpgrades(t *testing.T) {
 	for name, end := range map[string]func(*scene){
@@ -133,7 +124,7 @@ func TestAProvenClaimerLosesItsSeatOnceItIsEvictedOrItsLeaderUpgrades(t *testing
 		"upgraded": func(s *scene) { s.Tamper(nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, sim.Setting{Rogue: b, Rules: charter.FirstRules}, func(s *scene) {
+			play(t, sim.Setting{Rogue: b}, func(s *scene) {
 				s.convictUnbeknownToTheLeader()
 				end(s)
 				s.await("it is replaced", 30*second, func() bool { return !s.isSeated(b) })

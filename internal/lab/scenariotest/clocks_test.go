@@ -51,7 +51,7 @@ func TestSTMMissesNoWriteBesideSlowClocks(t *testing.T) {
 
 // H2442. No spare server can take the slow member's seat.
 func TestAClockThatIsSecondsSlowStopsNoIdempotentWrite(t *testing.T) {
-	playUnderRules(t, 1, func(s *wideScene) {
+	playCarried(t, 1, func(s *wideScene) {
 		s.Kill(servers[3:]...)
 		s.SetClock(c, -3*second)
 		s.Wait(10 * second)
@@ -61,7 +61,7 @@ func TestAClockThatIsSecondsSlowStopsNoIdempotentWrite(t *testing.T) {
 
 // L2008. After a day's outage, two members' clocks are where they stopped.
 func TestARepeatAppliesOnceThoughTwoClocksWereADayBehind(t *testing.T) {
-	playUnderRules(t, 1, func(s *wideScene) {
+	playCarried(t, 1, func(s *wideScene) {
 		s.isBeyondPromise = true // the oracle judges by the true time
 		s.openAccounts("0", "payee")
 		s.Kill(servers...)
@@ -81,7 +81,7 @@ func TestARepeatAppliesOnceThoughTwoClocksWereADayBehind(t *testing.T) {
 
 // W185.
 func TestNoVersionRepeatsAfterARestore(t *testing.T) {
-	play(t, sim.Setting{Rogue: a, Rules: charter.FourthRules}, func(s *scene) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
 		s.isBeyondPromise = true
 		s.put(alice, "other", "old")
 		if repeatAVersion().script(s, func(string) bool { return true }) {
@@ -101,7 +101,7 @@ func TestNoVersionRepeatsAfterARestore(t *testing.T) {
 
 // W2202. All the clocks of one shard are slow. A transfer is prepared on both accounts. One deposit is answered, and only then is another sent.
 func TestAddsKeepTheirRealOrderBesideASlowClock(t *testing.T) {
-	playUnderRules(t, 2, func(s *wideScene) {
+	playCarried(t, 2, func(s *wideScene) {
 		s.openAccounts("0", debtor, creditor)
 		for _, id := range twoShards.Home(1) {
 			s.SetClock(id, -15*moment)
@@ -138,7 +138,7 @@ func (s *scene) runAhead(fast []charter.ID, by time.Duration) {
 }
 
 func payOnceClocksAreRight(t *testing.T, fast []charter.ID, putsFirst bool) {
-	playUnderRules(t, 2, func(s *wideScene) {
+	playCarried(t, 2, func(s *wideScene) {
 		s.isBeyondPromise = true
 		s.openAccounts("10", debtor, creditor)
 		if s.runAhead(fast, 8*time.Hour); putsFirst {
@@ -152,7 +152,7 @@ func payOnceClocksAreRight(t *testing.T, fast []charter.ID, putsFirst bool) {
 
 // K22.
 func TestPaymentsGoOnBetweenShardsWhoseClocksAreApart(t *testing.T) {
-	playUnderRules(t, 2, func(s *wideScene) {
+	playCarried(t, 2, func(s *wideScene) {
 		s.openAccounts("10", debtor, creditor)
 		for _, id := range twoShards.Home(0) {
 			s.SetClock(id, -3*second)

@@ -62,7 +62,7 @@ type clockStorm struct {
 
 func newClockStorm(t *testing.T, seed uint64) *clockStorm {
 	setting := [...]sim.Setting{{Firms: 4}, {Firms: 8}, {Firms: 5}, {Firms: 4, Servers: 8}}[seed%4]
-	setting.Shards, setting.Rules = 6, charter.FourthRules
+	setting.Shards = 6
 	var opts sim.Options
 	if os.Getenv("LEDGERWATCH_STORY") != "" {
 		opts.Log = t.Output()

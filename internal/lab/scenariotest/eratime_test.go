@@ -20,7 +20,7 @@ func (s *scene) datedBy(skew time.Duration, change charter.Change) charter.Chang
 
 // W2026: the `recover` is dated before the write that it loses.
 func TestADraftersSlowClockHidesNoRecoveryFromReaders(t *testing.T) {
-	play(t, sim.Setting{Rules: charter.FirstRules}, func(s *scene) {
+	play(t, sim.Setting{}, func(s *scene) {
 		s.amend(charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "4"})
 		old := s.backUp(b)
 		cut := s.put(alice, "k", "lost")
@@ -47,7 +47,7 @@ func TestTwoSlowClocksHideNoRecoveryFromReaders(t *testing.T) {
 	t.Parallel()
 	for seat := range charter.Seats {
 		t.Run(fmt.Sprint("seat", seat), func(t *testing.T) {
-			play(t, sim.Setting{Rules: charter.FourthRules}, func(s *scene) { s.backdateARestore(seat) })
+			play(t, sim.Setting{}, func(s *scene) { s.backdateARestore(seat) })
 		})
 	}
 }
@@ -104,8 +104,8 @@ func TestARecoverFromAWrongClockIsHeldBack(t *testing.T) {
 }
 
 // H3368.
-func TestARestartAfterARestoreCompactsNothingUnderEarlierRules(t *testing.T) {
-	play(t, sim.Setting{Rules: thirdRules}, func(s *scene) {
+func TestARestartAfterARestoreCompactsNothing(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
 		s.loseAllSince(func() { s.put(alice, "k", "lost") })
 		s.put(alice, "k", "first")
 		s.awaitHome()

@@ -40,7 +40,7 @@ func playFills(t *testing.T, script func(*scene)) {
 	t.Parallel()
 	for _, rules := range []string{"3", "4"} {
 		t.Run("rules"+rules, func(t *testing.T) {
-			play(t, sim.Setting{Rules: charter.FirstRules, Retention: 2 * second, Absence: 5 * second}, func(s *scene) {
+			play(t, sim.Setting{Retention: 2 * second, Absence: 5 * second}, func(s *scene) {
 				s.amend(setTerm("rules", rules))
 				script(s)
 			})
@@ -134,7 +134,7 @@ func TestServersThatAreFillingWaitForThoseThatHaveTheVersions(t *testing.T) {
 
 // L2040: the state says that the versions were replaced under the longer term, so not even two whole members are believed.
 func TestNoWordCountsAgainstTheHorizonInTheState(t *testing.T) {
-	play(t, sim.Setting{Rules: charter.FirstRules, Retention: 2 * second}, func(s *scene) {
+	play(t, sim.Setting{Retention: 2 * second}, func(s *scene) {
 		s.amend(setTerm("rules", "4"), setTerm("history", "3s"))
 		s.overwrite("k", 3)
 		s.amend(setTerm("history", "1h"))
@@ -263,7 +263,7 @@ func (s *scene) letCommit() {
 func TestALateCommitHidesNoVersionsFromAFill(t *testing.T) {
 	for _, rules := range []string{"3", "4"} {
 		t.Run("rules"+rules, func(t *testing.T) {
-			playPaymentsFromTheFirstRules(t, func(s *scene) {
+			playPayments(t, func(s *scene) {
 				s.amend(setTerm("rules", rules), setTerm("history", "3s"))
 				s.Wait(10 * second) // until all that the earlier rules have left has expired
 				s.amend(setTerm("history", "50s"))
@@ -295,7 +295,7 @@ func (s *scene) refillAfterHours(rules string) (string, charter.ID) {
 // L2041
 func TestACommitThatIsHoursLateHidesNoChanges(t *testing.T) {
 	t.Run("rules3", func(t *testing.T) {
-		playPaymentsFromTheFirstRules(t, func(s *scene) {
+		playPayments(t, func(s *scene) {
 			key, member := s.refillAfterHours("3")
 			stored := s.storedCopy(member)
 			if record, _ := stored.Records().Lookup([]byte(key)); s.versionsAt(member, key) < 5 && stored.Compacted() < record.Revision {
@@ -304,7 +304,7 @@ func TestACommitThatIsHoursLateHidesNoChanges(t *testing.T) {
 		})
 	})
 	t.Run("rules4", func(t *testing.T) {
-		playPaymentsFromTheFirstRules(t, func(s *scene) {
+		playPayments(t, func(s *scene) {
 			key, member := s.refillAfterHours("4")
 			s.expectVersions(key, 5, member)
 		})
@@ -467,7 +467,7 @@ func TestAFillEndsAtVersionsThatWereLostBeforeARecover(t *testing.T) {
 
 // W2250
 func TestADrainedServerIsNeededUntilTwoMembersAreWhole(t *testing.T) {
-	play(t, sim.Setting{Rules: charter.FirstRules, Retention: 2 * second}, func(s *scene) {
+	play(t, sim.Setting{Retention: 2 * second}, func(s *scene) {
 		isNeeded := func() bool {
 			return new(s.status()).MayNeed(chartertest.Amended(s.Charter(), setTerm("rules", "4")), a)
 		}

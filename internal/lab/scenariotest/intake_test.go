@@ -15,7 +15,7 @@ import (
 
 // H3102.
 func TestUnderAQuotaFutilePutsDoNotFillTheLedger(t *testing.T) {
-	play(t, sim.Setting{Rules: charter.FourthRules}, func(s *scene) {
+	play(t, sim.Setting{}, func(s *scene) {
 		s.amend(charter.Change{Kind: charter.SetTerm, Name: "quota-mib", Term: "1"})
 		s.Wait(2 * second)
 		number, large := s.Epoch().Number, strings.Repeat("v", reference.MaxValue)
@@ -37,7 +37,7 @@ func TestUnderAQuotaFutilePutsDoNotFillTheLedger(t *testing.T) {
 
 // H3364.
 func TestRivalComparesWithinTheQuotaAreNotShed(t *testing.T) {
-	play(t, sim.Setting{Rules: charter.FourthRules}, func(s *scene) {
+	play(t, sim.Setting{}, func(s *scene) {
 		s.setSmallQuota()
 		s.expectRivalComparesToPass(ids{alice}, false)
 	})
@@ -45,7 +45,7 @@ func TestRivalComparesWithinTheQuotaAreNotShed(t *testing.T) {
 
 // H3364, across shards and with idempotency keys.
 func TestRivalComparesOfTwoFirmsAreNotShed(t *testing.T) {
-	play(t, sim.Setting{Shards: 2, Rules: charter.FourthRules}, func(s *scene) {
+	play(t, sim.Setting{Shards: 2}, func(s *scene) {
 		s.setSmallQuota()
 		s.expectRivalComparesToPass(ids{alice, bob}, true)
 	})
@@ -53,13 +53,13 @@ func TestRivalComparesOfTwoFirmsAreNotShed(t *testing.T) {
 
 // H3364's control.
 func TestRivalComparesAreAllMadeWithoutAQuota(t *testing.T) {
-	play(t, sim.Setting{Rules: charter.FourthRules}, func(s *scene) { s.expectRivalComparesToPass(ids{alice}, false) })
+	play(t, sim.Setting{}, func(s *scene) { s.expectRivalComparesToPass(ids{alice}, false) })
 }
 
 // H3364. The rival's try waits for a shard that hears none of it, and has locked nothing.
 func TestAStalledRivalKeepsNoCompareOut(t *testing.T) {
 	t.Parallel()
-	playOn(t, sim.Setting{Shards: 2, Rules: charter.FourthRules}, func(s *wideScene) {
+	playOn(t, sim.Setting{Shards: 2}, func(s *wideScene) {
 		s.setSmallQuota()
 		stalled, hasStalled, isMade := s.rivalCompare(), false, false
 		s.passes = func(_ charter.ID, step *reference.Step) bool {

@@ -15,11 +15,9 @@ import (
 	"quayside.example/ledgerwatch/reference/referencetest"
 )
 
-const thirdRules = charter.FourthRules - 1
-
 // W2026.
-func TestABackdatedRecoverHidesNothingUnderEarlierRules(t *testing.T) {
-	play(t, sim.Setting{Rules: thirdRules}, func(s *scene) {
+func TestABackdatedRecoverHidesNothing(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
 		cut := s.backdateARestore()
 		s.Wait(30 * second)
 		s.Kill(servers...)
@@ -33,29 +31,11 @@ func TestABackdatedRecoverHidesNothingUnderEarlierRules(t *testing.T) {
 }
 
 // L2320.
-func TestACommitThatIsHoursLateCostsNoVersionsUnderEarlierRules(t *testing.T) {
-	playPaymentsFromTheFirstRules(t, func(s *scene) {
+func TestACommitThatIsHoursLateCostsNoVersions(t *testing.T) {
+	playPayments(t, func(s *scene) {
 		const day = 24 * time.Hour
-		s.amend(setTerm("rules", "3"))
 		key, member := s.commitLate(func() { s.leapTo(3 * time.Hour) }), twoShards.Home(0)[2]
 		s.leapTo(30*day + 2*time.Hour)
-		s.refill(member)
-		s.expectVersions(key, 5, member)
-	})
-}
-
-// L2320.
-func TestWritesWaitForACommitThatIsLaterThanFillsAllowUnderEarlierRules(t *testing.T) {
-	playPaymentsFromTheFirstRules(t, func(s *scene) {
-		s.amend(setTerm("rules", "3"), setTerm("history", "90m"))
-		key, member := referencetest.Key(twoShards, 0, "cash"), twoShards.Home(0)[2]
-		s.holdCommitBack()
-		s.leapTo(3 * time.Hour)
-		if _, err := s.try(alice, put(key, "early"), 3*second); err == nil {
-			s.Error("a put is answered")
-		}
-		s.letCommit()
-		s.overwrite(key, 5)
 		s.refill(member)
 		s.expectVersions(key, 5, member)
 	})
@@ -91,90 +71,6 @@ func (s *scene) compare(txn session.Txn, tries int, first *session.Effect) (resu
 	return result, err
 }
 
-// W2209. The first copy only reads, and the second pays. A third comes once the memo of that read has lapsed.
-func TestAChainsOutcomeIsFoundForADayUnderEarlierRules(t *testing.T) {
-	repeatAChainAfterADay(t, (*scene).elapseTo, session.ErrStaysUnknown)
-}
-
-// W2209 and L3000. The day passes in a leap, of which the servers keep their notes.
-func TestAChainsRepeatHasNoOtherOutcomeAfterALeapUnderEarlierRules(t *testing.T) {
-	repeatAChainAfterADay(t, (*scene).leapTo, session.ErrUnknown)
-}
-
-func repeatAChainAfterADay(t *testing.T, passTo func(*scene, time.Duration), want error) {
-	t.Parallel()
-	bill := []byte("bill")
-	for name, otherwise := range map[string][]session.Action{
-		"reads": nil, "writes": {{Kind: reference.Put, Key: []byte("note")}}, "writes a lower key": {{Kind: reference.Put, Key: []byte("alarm")}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			play(t, sim.Setting{Rules: thirdRules}, func(s *scene) {
-				s.isBeyondPromise = true // the oracle judges by the true time
-				due := &session.Effect{Found: true, Revision: s.put(alice, "bill", ""), Version: 1}
-				payment := session.Txn{
-					If: []session.Compare{{Key: bill, Target: session.FieldValue}}, IdempotencyKey: "once",
-					Then: []session.Action{{Kind: reference.Put, Key: bill, Value: []byte("paid")}}, Else: otherwise,
-				}
-				payAfter := func(d time.Duration, tries int) (*session.TxnResult, error) {
-					passTo(s, d)
-					s.forget(alice)
-					return s.compare(payment, tries, due)
-				}
-				throughTheRead := 1
-				if len(otherwise) > 0 && string(otherwise[0].Key) < "bill" { // a claim goes first
-					throughTheRead++
-				}
-				if _, err := payAfter(0, throughTheRead); err == nil {
-					s.Fatal("the first copy has ended")
-				}
-				if r, err := payAfter(50*time.Minute, 9); err != nil || r.Branch != session.Then {
-					s.Fatalf("the second copy gives %+v, %v", r, err)
-				}
-				for range 2 {
-					if r, err := payAfter(24*time.Hour+20*time.Minute, 9); !errors.Is(err, want) {
-						s.Errorf("the repeat gives %+v, %v", r, err)
-					}
-				}
-			})
-		})
-	}
-}
-
-// W185.
-func TestNoVersionIsComparedAfterARestoreUnderEarlierRules(t *testing.T) {
-	play(t, sim.Setting{Rules: thirdRules}, func(s *scene) {
-		key := []byte("k")
-		holds := func(compares ...session.Compare) (bool, error) {
-			r, err := s.compare(session.Txn{If: compares, Then: []session.Action{{Kind: reference.Get, Key: key}}}, 1, nil)
-			return err == nil && r.Branch == session.Then, err
-		}
-		var seen *session.Result
-		second := session.Compare{Key: key, Target: reference.FieldVersion, Number: 2}
-		s.loseAllSince(func() {
-			s.put(alice, "k", "lost")
-			if seen = s.must(alice, get("k")); seen.Version != 2 {
-				s.Fatal("the version is", seen.Version)
-			} else if ok, err := holds(second); !ok {
-				s.Fatal("before the restore, the comparison gives", err)
-			}
-		})
-		s.put(alice, "k", "unseen")
-		if _, err := holds(second); !errors.Is(err, session.ErrInvalid) {
-			s.Error("a comparison with the lost version gives", err)
-		}
-		if ok, err := holds(second, session.Compare{Key: key, Target: reference.FieldRevision, Number: int64(seen.Revision)}); ok || err != nil {
-			s.Error("with the lost revision too it gives", ok, err)
-		}
-		if ok, err := holds(session.Compare{Key: key, Target: reference.FieldVersion, Relation: reference.Greater}); !ok {
-			s.Error("asking whether the key exists gives", err)
-		}
-		s.amend(setTerm("rules", "4"))
-		if _, err := holds(second); !errors.Is(err, session.ErrInvalid) {
-			s.Error("after the switch, a comparison with the lost version gives", err)
-		}
-	})
-}
-
 // L3427. Bob hears of the restore only once his guard is under way, or else the shard is restored again under rules 4.
 func TestNoGuardOnALostVersionHoldsThoughItsClientIsBehind(t *testing.T) {
 	t.Parallel()
@@ -186,12 +82,11 @@ func TestNoGuardOnALostVersionHoldsThoughItsClientIsBehind(t *testing.T) {
 		isTwice  bool
 	}{"alone": {[]session.Compare{second}, false}, "with a value": {[]session.Compare{second, anyValue}, false}, "restored twice": {[]session.Compare{second}, true}} {
 		t.Run(name, func(t *testing.T) {
-			play(t, sim.Setting{Rules: thirdRules}, func(s *scene) {
+			play(t, sim.Setting{}, func(s *scene) {
 				s.Isolate(bob)
 				s.loseAllSince(func() { s.put(alice, "k", "lost") })
 				s.put(alice, "k", "unseen")
 				if s.awaitHome(); c.isTwice {
-					s.amend(setTerm("rules", "4"))
 					s.Wait(2 * time.Second)
 					s.loseAllSince(func() { s.put(alice, "other", "lost") })
 				}
@@ -212,7 +107,7 @@ func TestNoGuardOnALostVersionHoldsThoughItsClientIsBehind(t *testing.T) {
 
 // L3427. The first guard is as a gateway sends it that was paused during the restore.
 func TestNoMemberComparesAVersionForAnEarlierEra(t *testing.T) {
-	play(t, sim.Setting{Rules: thirdRules}, func(plain *scene) {
+	play(t, sim.Setting{}, func(plain *scene) {
 		s, key := &wideScene{scene: plain}, []byte("account")
 		s.openAccounts("100", "account")
 		s.loseAllSince(func() { s.openAccounts("900", "account") })
@@ -235,34 +130,6 @@ func TestNoMemberComparesAVersionForAnEarlierEra(t *testing.T) {
 	})
 }
 
-// A2221.
-func TestBlindCreditsStayFarFromOverflowUnderEarlierRules(t *testing.T) {
-	t.Parallel()
-	playOn(t, sim.Setting{Rules: thirdRules, Shards: 1}, func(s *wideScene) {
-		s.openAccounts("8000000000000000000", "drop")
-		payer, payee := union.FirmName(union.Member(alice).Firm), union.FirmName(union.Member(bob).Firm)
-		s.amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "drop", Read: []string{payee}, Credit: []string{payer}}}})
-		s.Wait(second)
-		isCredited := func(by int64) bool {
-			r, err := s.beginTxn(session.Txn{Then: []session.Action{{Kind: reference.Add, Key: []byte("drop"), By: by, Floor: reference.NoFloor}}})()
-			if err == nil && r.Branch != session.Then {
-				s.Fatal("a credit is short, and so tells the balance")
-			}
-			return err == nil
-		}
-		credits, before := 0, s.Epoch().Number
-		for isCredited(1 << 50) {
-			credits++
-		}
-		if s.Epoch().Number != before { // H3365
-			s.Error("the refusal has changed the epoch")
-		}
-		if credits < 100 || !isCredited(1000) {
-			s.Errorf("after %d huge credits, a small one is not made", credits)
-		}
-	})
-}
-
 // L2004. The coordinator outlives a restore, and brings the lost vote to one shard just as the other aborts.
 func TestALateCoordinatorTearsNoPayment(t *testing.T) { bringLostVoteLate(t, false) }
 
@@ -271,7 +138,7 @@ func TestALateServerTearsNoPayment(t *testing.T) { bringLostVoteLate(t, true) }
 
 // L2004. The payee's shard has committed. A rogue of the restored shard brings the payer's its word, with no inquest.
 func TestAHastyServerTearsNoPayment(t *testing.T) {
-	playUnderRules(t, 16, func(s *wideScene) {
+	playCarried(t, 16, func(s *wideScene) {
 		p, rogue := s.loseAGuard(1), s.Charter().Home(0)[1]
 		s.await("a new era has begun", 10*second, func() bool { return s.Epoch().Era > 0 })
 		s.Wait(2 * second)
@@ -284,7 +151,7 @@ func TestAHastyServerTearsNoPayment(t *testing.T) {
 }
 
 func bringLostVoteLate(t *testing.T, byServer bool) {
-	playUnderRules(t, 16, func(s *wideScene) {
+	playCarried(t, 16, func(s *wideScene) {
 		p := s.loseAGuard(0)
 		isAborting, carrier := false, alice
 		if byServer {
@@ -292,11 +159,7 @@ func bringLostVoteLate(t *testing.T, byServer bool) {
 		}
 		s.passes = func(from charter.ID, step *reference.Step) bool {
 			isAborting = isAborting || !s.HasLocks(p.spared[0])
-			bringsWord := slices.ContainsFunc(step.Receipts, func(r reference.Receipt) bool {
-				said, _ := reference.ParseResult(r.Result)
-				return said.Vote != nil && said.Vote.IsDecided() && s.Charter().Rules() == thirdRules
-			})
-			return from == carrier || step.Shard != p.spared[1] || !isAborting && !bringsWord
+			return from == carrier || step.Shard != p.spared[1] || !isAborting
 		}
 		s.await("the payer's shard has aborted", 20*second, func() bool { return !s.HasLocks(p.spared[0]) })
 		late, _ := p.txn.Prepare(s.Charter(), p.spared[1], nil, p.guard...)
@@ -309,36 +172,10 @@ func bringLostVoteLate(t *testing.T, byServer bool) {
 	})
 }
 
-// W3367.
-func TestARepeatThatComparesAVersionIsNotCalledInvalidAfterARestore(t *testing.T) {
-	play(t, sim.Setting{Rules: thirdRules}, func(s *scene) {
-		key := []byte("bill")
-		s.put(alice, "bill", "due")
-		payment := session.Txn{
-			If:   []session.Compare{{Key: key, Target: reference.FieldVersion, Number: 1}},
-			Then: []session.Action{{Kind: reference.Put, Key: key, Value: []byte("paid")}}, IdempotencyKey: "once",
-		}
-		if r, err := s.compare(payment, 1, nil); err != nil || r.Branch != session.Then {
-			s.Fatalf("the first copy gives %+v, %v", r, err)
-		}
-		s.loseAllSince(func() { s.put(alice, "other", "lost") })
-		if _, err := s.compare(payment, 1, nil); !errors.Is(err, session.ErrStaysUnknown) || errors.Is(err, session.ErrInvalid) {
-			s.Error("the repeat gives", err)
-		}
-		payment.IdempotencyKey = ""
-		if _, err := s.compare(payment, 1, nil); !errors.Is(err, session.ErrInvalid) {
-			s.Error("without an idempotency key it gives", err)
-		}
-		if r, err := s.compare(session.Txn{Then: []session.Action{{Kind: reference.Get, Key: key}}}, 1, nil); err != nil || r.Effects[0].Version != 2 {
-			s.Errorf("the bill should be paid once: %+v, %v", r, err)
-		}
-	})
-}
-
 // H3473. The client calls a follower, as it does once the leader has not answered.
 func TestWritesThatWaitForALateCommitUnseatNobody(t *testing.T) {
-	playPaymentsFromTheFirstRules(t, func(s *scene) {
-		s.amend(setTerm("rules", "3"), setTerm("history", "90m"))
+	playPayments(t, func(s *scene) {
+		s.amend(setTerm("history", "90m"))
 		s.holdCommitBack()
 		s.leapTo(3 * time.Hour)
 		before, caller := s.EpochOf(0), referencetest.NewClient(s.Charter(), "c1", 0)

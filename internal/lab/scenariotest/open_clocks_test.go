@@ -13,7 +13,7 @@ import (
 // W3400. A transfer is prepared on one account, whose next credit is answered. Only then is the other account read, and the transfer brought there.
 func TestAGetFollowsAnAnsweredAddThoughALeaderHoldsItsClockBack(t *testing.T) {
 	knownbug.Open(t, "W3400", "lacks a transfer")
-	playOn(t, sim.Setting{Shards: 2, Rules: charter.FourthRules}, func(s *wideScene) {
+	playOn(t, sim.Setting{Shards: 2}, func(s *wideScene) {
 		s.passes = func(charter.ID, *reference.Step) bool { return true }
 		s.openAccounts("10", debtor, creditor)
 		s.Mislead(twoShards.Home(1)[0], 15*moment) // as a rogue can pretend to be

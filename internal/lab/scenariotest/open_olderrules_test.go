@@ -4,16 +4,15 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 )
 
 // H3363. The payee spends each credit, so its balance stays far from overflow.
-func TestLargeHonestCreditsGoOnUnderEarlierRules(t *testing.T) {
-	knownbug.Open(t, "H3363", "others: <nil>, "+session.ErrUnknown.Error())
-	playOn(t, sim.Setting{Rules: thirdRules, Shards: 1}, func(s *wideScene) {
+func TestLargeHonestCreditsGoOn(t *testing.T) {
+	t.Parallel()
+	playOn(t, sim.Setting{Shards: 1}, func(s *wideScene) {
 		const amount = 1 << 50
 		s.openAccounts("0", "drop")
 		payer, payee := union.FirmName(union.Member(alice).Firm), union.FirmName(union.Member(bob).Firm)

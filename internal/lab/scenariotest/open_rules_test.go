@@ -17,7 +17,7 @@ func addOf(key string) session.Action {
 // H1502. The disks are so slow that a payment holds its locks for longer than any attempt lives.
 func TestAWideTransactionIsMadeAmongBusyAccounts(t *testing.T) {
 	knownbug.Open(t, "H1502", "the wide transaction fails")
-	playUnderRules(t, 24, func(s *wideScene) {
+	playCarried(t, 24, func(s *wideScene) {
 		var accounts []string
 		var wide session.Txn
 		for shard := range s.shards {
@@ -78,7 +78,7 @@ func TestPaymentsGoOnOnceMostClocksAreSetBack(t *testing.T) {
 // K23.
 func TestAReaderThatNeverFinishesHoldsUpNoPayment(t *testing.T) {
 	knownbug.Open(t, "K23", "the payment waited")
-	playUnderRules(t, 2, func(s *wideScene) {
+	playCarried(t, 2, func(s *wideScene) {
 		s.openAccounts("10", debtor, creditor)
 		read := s.signed(reference.Txn{Actions: []reference.Action{{Op: reference.Get, Key: []byte(debtor)}, {Op: reference.Get, Key: []byte(creditor)}}})
 		s.carry(0, []*reference.Txn{read}, nil)

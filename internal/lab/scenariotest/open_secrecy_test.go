@@ -7,23 +7,22 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
 // L564.
 func TestAStandInThatIsCutOffShowsNoOutsiderTheLedger(t *testing.T) {
-	showsNoOutsiderTheLedger(t, charter.FourthRules, false)
+	showsNoOutsiderTheLedger(t, false)
 }
 
 // L564.
 func TestAStandInOfASuccessorShowsNoOutsiderTheLedger(t *testing.T) {
-	showsNoOutsiderTheLedger(t, charter.FourthRules, true)
+	showsNoOutsiderTheLedger(t, true)
 }
 
 // L564. Server x has sat only in the earlier union, and y never.
 func TestASuccessorSuppliesAServerThatSatInItsPredecessor(t *testing.T) {
-	play(t, sim.Setting{Rules: charter.FourthRules}, func(s *scene) {
+	play(t, sim.Setting{}, func(s *scene) {
 		s.Kill(c)
 		s.put(alice, "k", "new")
 		seat := s.EpochOf(0).Append(nil)
@@ -58,13 +57,8 @@ func (s *scene) succeedAtHome() {
 	s.Wait(3 * second)
 }
 
-func TestAStandInShowsNoOutsiderTheLedgerUnderEarlierRules(t *testing.T) {
-	knownbug.Open(t, "L564", "is given the ledger")
-	showsNoOutsiderTheLedger(t, charter.FirstRules, false)
-}
-
-func showsNoOutsiderTheLedger(t *testing.T, rules uint16, isSuccessor bool) {
-	play(t, sim.Setting{Rules: rules}, func(s *scene) {
+func showsNoOutsiderTheLedger(t *testing.T, isSuccessor bool) {
+	play(t, sim.Setting{}, func(s *scene) {
 		if isSuccessor {
 			s.succeedAtHome()
 		}

@@ -45,7 +45,7 @@ type outageStorm struct {
 
 func newOutageStorm(t *testing.T, seed uint64) *outageStorm {
 	setting := [...]sim.Setting{{Firms: 8}, {Firms: 4}, {Firms: 4, Servers: 8}, {Firms: 8}, {Firms: 6}}[seed%5]
-	setting.Shards, setting.Rules = 6, charter.FourthRules
+	setting.Shards = 6
 	var opts sim.Options
 	if os.Getenv("LEDGERWATCH_STORY") != "" {
 		opts.Log = t.Output()

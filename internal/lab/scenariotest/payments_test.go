@@ -27,17 +27,11 @@ var (
 )
 
 // playPayments runs a script on two shards with an account each. The debtor's leader takes orders.
-func playPayments(t *testing.T, script func(*scene)) { playPaymentsAt(t, 0, script) }
-
-func playPaymentsFromTheFirstRules(t *testing.T, script func(*scene)) {
-	playPaymentsAt(t, charter.FirstRules, script)
-}
-
-func playPaymentsAt(t *testing.T, rules uint16, script func(*scene)) {
+func playPayments(t *testing.T, script func(*scene)) {
 	t.Parallel()
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
-			s := &scene{T: t, Stage: sim.NewStage(seed, sim.Setting{Rules: rules, Shards: 2, Rogue: debtorsLeader, Retention: second}, sim.Options{})}
+			s := &scene{T: t, Stage: sim.NewStage(seed, sim.Setting{Shards: 2, Rogue: debtorsLeader, Retention: second}, sim.Options{})}
 			s.Wait(2 * second)
 			s.mustCommit(session.Txn{Then: []session.Action{
 				{Kind: reference.Put, Key: []byte(debtor), Value: []byte("10000")}, {Kind: reference.Put, Key: []byte(creditor), Value: []byte("0")},

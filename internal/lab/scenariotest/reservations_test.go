@@ -17,7 +17,7 @@ import (
 
 const manyShards = 20
 
-var distant = sim.Setting{Shards: manyShards, Rules: charter.FourthRules}
+var distant = sim.Setting{Shards: manyShards}
 
 // onEveryAccount returns a transaction with the same action on one account of each shard.
 func (s *scene) onEveryAccount(action session.Action) (t session.Txn) {
@@ -116,7 +116,7 @@ func TestReservationsEndSoonAfterTheirClient(t *testing.T) {
 
 // H3220. Alice takes each shared lock before her last has ended. She sends each step twice, so that the leader must order it.
 func TestOverlappingLocksKeepNobodyOut(t *testing.T) {
-	play(t, sim.Setting{Shards: 2, Rules: charter.FourthRules}, func(plain *scene) {
+	play(t, sim.Setting{Shards: 2}, func(plain *scene) {
 		s := &wideScene{scene: plain}
 		s.openAccounts("10", debtor, creditor)
 		get := func(key string) reference.Action { return reference.Action{Op: reference.Get, Key: []byte(key)} }
@@ -135,7 +135,7 @@ func TestOverlappingLocksKeepNobodyOut(t *testing.T) {
 // H3480. Each of Alice's locks outlasts an attempt of Bob's.
 func TestLongOverlappingLocksKeepNoPaymentOut(t *testing.T) {
 	knownbug.Open(t, "H3480", "other transactions held its keys")
-	play(t, sim.Setting{Shards: 2, Rules: charter.FourthRules}, func(plain *scene) {
+	play(t, sim.Setting{Shards: 2}, func(plain *scene) {
 		s := &wideScene{scene: plain}
 		s.openAccounts("10", debtor, creditor)
 		read := reference.Txn{Actions: []reference.Action{{Op: reference.Get, Key: []byte(debtor)}, {Op: reference.Get, Key: []byte(creditor)}}}
@@ -171,17 +171,17 @@ func (s *wideScene) expectToPass(t reference.Txn, shard charter.Shard, life time
 
 // H3342.
 func TestWideReadersDoNotStarvePayments(t *testing.T) {
-	play(t, sim.Setting{Shards: 12, Rules: charter.FourthRules}, func(s *scene) { s.payAmongWideReaders(25 * time.Millisecond) })
+	play(t, sim.Setting{Shards: 12}, func(s *scene) { s.payAmongWideReaders(25 * time.Millisecond) })
 }
 
 // H3342. A payment that stops giving way too soon deadlocks with the readers.
 func TestWideReadersHaveNoDistantPaymentRefused(t *testing.T) {
-	play(t, sim.Setting{Shards: 12, Rules: charter.FourthRules}, func(s *scene) { s.payAmongWideReaders(50 * time.Millisecond) })
+	play(t, sim.Setting{Shards: 12}, func(s *scene) { s.payAmongWideReaders(50 * time.Millisecond) })
 }
 
 // H3342. Transactions that put two keys, as those of an STM do, beside one wide reader.
 func TestAWideReaderHasNoBusyWriterRefused(t *testing.T) {
-	play(t, sim.Setting{Shards: 6, Rules: charter.FourthRules}, func(s *scene) {
+	play(t, sim.Setting{Shards: 6}, func(s *scene) {
 		var read session.Txn
 		for i := range 12 {
 			read.Then = append(read.Then, session.Action{Kind: reference.Get, Key: []byte("a" + strconv.Itoa(i))})
@@ -213,13 +213,13 @@ func TestAWideReaderHasNoBusyWriterRefused(t *testing.T) {
 // What is left of H3342.
 func TestWideReadersHaveNoVeryDistantPaymentRefused(t *testing.T) {
 	knownbug.Open(t, "H3342", "payments are refused")
-	play(t, sim.Setting{Shards: 12, Rules: charter.FourthRules}, func(s *scene) { s.payAmongWideReaders(140 * time.Millisecond) }, 2, 3)
+	play(t, sim.Setting{Shards: 12}, func(s *scene) { s.payAmongWideReaders(140 * time.Millisecond) }, 2, 3)
 }
 
 // H3545. Far more rivals wait than their firm has reservations, so they must take their shards in turn.
 func TestNarrowRivalsTakeTheirShardsInTurn(t *testing.T) {
 	t.Parallel()
-	playOn(t, sim.Setting{Shards: 2, Rules: charter.FourthRules}, func(s *wideScene) {
+	playOn(t, sim.Setting{Shards: 2}, func(s *wideScene) {
 		const rivals = 48
 		made, hasWaitedAtOnce := 0, false
 		s.passes = func(_ charter.ID, step *reference.Step) bool {

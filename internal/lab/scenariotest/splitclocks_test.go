@@ -13,8 +13,8 @@ import (
 )
 
 // L3002, which is the rest of L2008. After a day's outage, the clocks of two firms of four, and the client's, are where they stopped.
-func TestARepeatAppliesOnceThoughHalfOfTheClocksWereSlowUnderEarlierRules(t *testing.T) {
-	playOn(t, sim.Setting{Firms: 4, Shards: 1, Rules: charter.FourthRules - 1}, func(s *wideScene) {
+func TestARepeatAppliesOnceThoughHalfOfTheClocksWereSlow(t *testing.T) {
+	playOn(t, sim.Setting{Firms: 4, Shards: 1}, func(s *wideScene) {
 		s.isBeyondPromise = true // the oracle judges by the true time
 		client, payee := s.Charter().Clients()[0], []byte("payee")
 		commit := func(name string, action session.Action) (result *session.TxnResult) {
@@ -176,7 +176,7 @@ func TestServersThatAreBackFirstBackdateNoWrite(t *testing.T) {
 		"slow": {slow: 30 * second}, "a little slow": {slow: 5 * second}, "slow beside their leader": {slow: time.Hour, stay: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			playUnderRules(t, 2, func(s *wideScene) {
+			playCarried(t, 2, func(s *wideScene) {
 				s.isBeyondPromise = true // the oracle judges by the true time
 				first, key := new(s.Charter().Home(0))[c.stay:], s.key(0, 0)
 				s.put(alice, key, "old")
@@ -231,7 +231,7 @@ func (s *scene) expectWritesToWait(key string) {
 // H3302. A shard's three servers are back alone, and one has kept an earlier time than the others. Each is only half of its firm.
 func TestThreeServersWithDifferentTimesMakeTransactions(t *testing.T) {
 	t.Parallel()
-	playOn(t, sim.Setting{Firms: 4, Servers: 8, Shards: 1, Rules: charter.FourthRules}, func(s *wideScene) {
+	playOn(t, sim.Setting{Firms: 4, Servers: 8, Shards: 1}, func(s *wideScene) {
 		home := s.Charter().Home(0)
 		s.Kill(s.Charter().Councillors()...) // so that it keeps its seat
 		s.Kill(home[1])

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -39,7 +38,7 @@ func (s *wideScene) expectTrade(value string) {
 // H2015.
 func TestATagIsReadWhileAnotherShardIsStopped(t *testing.T) {
 	t.Parallel()
-	playOn(t, sim.Setting{Shards: 2, Rules: charter.FourthRules}, func(s *wideScene) {
+	playOn(t, sim.Setting{Shards: 2}, func(s *wideScene) {
 		ofDesk := s.watchSpan(desk, 0)
 		own := s.lockCash()
 		ofTrades, seen := s.watchSpan(trades, 0), ""
@@ -64,7 +63,7 @@ func TestATagIsReadWhileAnotherShardIsStopped(t *testing.T) {
 // H2015.
 func TestALieAboutATagIsProvenWhileAnotherShardIsStopped(t *testing.T) {
 	t.Parallel()
-	setting := sim.Setting{Shards: 2, Rules: charter.FourthRules}
+	setting := sim.Setting{Shards: 2}
 	terms := sim.NewStage(1, setting, sim.Options{}).Charter()
 	home := terms.Home(terms.ShardOf([]byte(cash)))
 	setting.Rogue = home[0]
@@ -82,9 +81,9 @@ func TestALieAboutATagIsProvenWhileAnotherShardIsStopped(t *testing.T) {
 }
 
 // H2015. Under those rules the claim that a reader needs would convict its server.
-func TestATagIsReadWhileAnotherShardIsStoppedUnderEarlierRules(t *testing.T) {
-	knownbug.Open(t, "H2015", "the trade is not listed")
-	playOn(t, sim.Setting{Shards: 2, Rules: charter.FirstRules}, func(s *wideScene) {
+func TestATagIsReadWhileAnotherShardIsStopped(t *testing.T) {
+	t.Parallel()
+	playOn(t, sim.Setting{Shards: 2}, func(s *wideScene) {
 		s.lockCash()
 		s.expectTrade("1")
 	})
@@ -104,7 +103,7 @@ func TestAWatchOfATagCatchesUpFromAfar(t *testing.T) {
 // H3343. The second payment is committed, but its add to the payee waits behind the first one's.
 func TestATagIsReadThoughItsPaymentWaitsBehindAStalledOne(t *testing.T) {
 	t.Parallel()
-	playOn(t, sim.Setting{Shards: 2, Rules: charter.FourthRules}, func(s *wideScene) {
+	playOn(t, sim.Setting{Shards: 2}, func(s *wideScene) {
 		own := s.Charter().ShardOf([]byte(cash))
 		payee, far := s.key(own, 0), s.key(1-own, 0)
 		s.openAccounts("10", cash, payee, far)

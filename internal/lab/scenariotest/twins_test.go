@@ -1,7 +1,6 @@
 package scenariotest
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -79,12 +78,6 @@ func (s *scene) leadAs(e *reference.Entry, results wire.Hash, at reference.Check
 	s.Send(a, c, f)
 }
 
-func (s *scene) raiseRules(rules int) {
-	s.Helper()
-	s.amend(charter.Change{Kind: charter.SetTerm, Name: "rules", Term: fmt.Sprint(rules)})
-	s.Wait(2 * second)
-}
-
 // A2070.
 func TestAWriteGetsNoReceiptForItsTwinsResult(t *testing.T) {
 	t.Parallel()
@@ -97,18 +90,16 @@ func TestAWriteGetsNoReceiptForItsTwinsResult(t *testing.T) {
 			s.Start(a, b, c)
 			s.put(alice, "k", "new")
 		},
-		"under rules 4": func(s *scene, scratch, _ referencetest.Call) {
-			s.raiseRules(charter.FourthRules)
+		"at once": func(s *scene, scratch, _ referencetest.Call) {
 			s.submit(a, scratch)
 		},
-		"across the switch to rules 4": func(s *scene, scratch, _ referencetest.Call) {
+		"a second later": func(s *scene, scratch, _ referencetest.Call) {
 			s.submit(a, scratch)
 			s.Wait(second)
-			s.raiseRules(charter.FourthRules)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, sim.Setting{Rules: charter.FirstRules}, func(s *scene) {
+			play(t, sim.Setting{}, func(s *scene) {
 				scratch, paid := referencetest.Twins(s.Charter())
 				s.put(bob, string(paid.Key), "UNPAID")
 				heard := s.tap()
@@ -133,27 +124,6 @@ func TestAWriteGetsNoReceiptForItsTwinsResult(t *testing.T) {
 			})
 		})
 	}
-}
-
-// A2070.
-func TestFollowersVouchForNoResultsOfATwin(t *testing.T) {
-	play(t, sim.Setting{Rules: charter.FirstRules, Rogue: a}, func(s *scene) {
-		scratch, paid := referencetest.Twins(s.Charter())
-		heard := s.tap()
-		s.submit(a, scratch)
-		s.Wait(second)
-		s.put(alice, "k", "new")
-		last := heard.highest(a)
-		e := &reference.Entry{Index: last.Point.Index + 1, Prev: last.Point.Hash, Requests: []reference.Request{paid.Request}, Values: []reference.Value{paid.Beside}}
-		s.leadAs(e, last.Results, last.Checkpoint)
-		for _, id := range (ids{b, c}) {
-			if s.await("it has vouched", second, func() bool { return heard.highest(id).Point == e.Point() }); heard.highest(id).HasResults() {
-				s.Errorf("server %d has vouched for the twin's result", id)
-			}
-		}
-		s.expect(bob, string(paid.Key), "")
-		s.expectTrusted(b, c)
-	})
 }
 
 // The check against twins must not keep a true result from a client that has missed it.

@@ -40,15 +40,6 @@ func (w *world) amend(changes ...charter.Change) {
 	})
 }
 
-// switchRules has the firms amend to the newest rules in the middle third of the storm, if they can.
-func (w *world) switchRules() (isDone bool) {
-	isDone = w.charter.Rules() == reference.NewestRules || w.now > 2*w.stormFor/3
-	if !isDone && w.now > w.stormFor/3 {
-		w.amend(charter.Change{Kind: charter.SetTerm, Name: "rules", Term: fmt.Sprint(reference.NewestRules)}, charter.Change{Kind: charter.SetTerm, Name: "lease", Term: w.lease.String()})
-	}
-	return isDone
-}
-
 func (w *world) newServerBeside(m *machine) charter.Change {
 	return chartertest.AddServer(fmt.Sprint("s", len(w.machines)+1), w.charter.FirmName(m.Firm))
 }

@@ -169,7 +169,7 @@ func (w *world) checkRepeats(d *deal, answered *sending) {
 	}
 }
 
-// checkNoTears demands that a transaction is whole among the shards that have lost nothing, whatever others have (K37). Only rules 4 see to that.
+// checkNoTears demands that a transaction is whole among the shards that have lost nothing, whatever others have (K37).
 func (w *world) checkNoTears() {
 	type part struct {
 		revision uint64
@@ -190,7 +190,7 @@ func (w *world) checkNoTears() {
 		}
 	}
 	for _, p := range due {
-		if !has[p] && !w.ledgers[p.shard].hasLost && (w.rules >= charter.FourthRules || !w.hasLostEntries) {
+		if !has[p] && !w.ledgers[p.shard].hasLost {
 			w.breach(allOrNone, "shard %d has lost nothing, and lacks its part of the transaction at %d", p.shard, p.revision)
 		}
 	}

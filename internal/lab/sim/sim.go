@@ -34,7 +34,6 @@ type Options struct {
 	Deals       bool      // has them make transactions of every width and manner, amid pauses, leaps of time and all amendments (deals.go, upheavals.go)
 	Upkeep      bool      // has the firms keep amending, and a client challenge old vouches (upkeep.go)
 	Keeping     bool      // has narrow links and changing terms, and judges what disks keep and free (keeping.go)
-	NewestRules bool      // has the union go by those: from the start if the seed's tens are even, and otherwise from amid the storm
 }
 
 // A Result is what came of one seed.
@@ -147,9 +146,6 @@ func (w *world) play() {
 	}
 	if w.Deals {
 		w.beginDeals()
-	}
-	if w.NewestRules {
-		w.until(time.Second, w.switchRules)
 	}
 	if w.Upkeep {
 		w.beginUpkeep()

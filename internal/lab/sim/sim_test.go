@@ -49,9 +49,9 @@ func TestPaymentsKeepTheBooks(t *testing.T) {
 
 // W3221.
 func TestDealsOfEveryKindAreAnsweredTruly(t *testing.T) {
-	survey := sim.RunMany(t.Context(), 1, 1, 14, runtime.GOMAXPROCS(0), sim.Options{Deals: true, NewestRules: true}, func(r sim.Result) {
+	survey := sim.RunMany(t.Context(), 1, 1, 14, runtime.GOMAXPROCS(0), sim.Options{Deals: true}, func(r sim.Result) {
 		if r.Broken != nil {
-			t.Errorf("`ledgerwatch-lab sim --deals --newest-rules --seed %d` breaks %v", r.Seed, r.Broken)
+			t.Errorf("`ledgerwatch-lab sim --deals --seed %d` breaks %v", r.Seed, r.Broken)
 		}
 	})
 	for _, what := range []string{
@@ -61,14 +61,6 @@ func TestDealsOfEveryKindAreAnsweredTruly(t *testing.T) {
 			t.Errorf("these seeds have no %s", what)
 		}
 	}
-}
-
-func TestTheNewestRulesKeepEveryPromise(t *testing.T) {
-	sim.RunMany(t.Context(), 1, 1, 6, runtime.GOMAXPROCS(0), sim.Options{Payments: true, Readers: true, NewestRules: true}, func(r sim.Result) {
-		if r.Broken != nil {
-			t.Errorf("`ledgerwatch-lab sim --payments --readers --newest-rules --seed %d` breaks %v", r.Seed, r.Broken)
-		}
-	})
 }
 
 func TestServersAnswerEveryChallengeWhileTheFirmsKeepAmending(t *testing.T) {
@@ -83,9 +75,9 @@ func TestServersAnswerEveryChallengeWhileTheFirmsKeepAmending(t *testing.T) {
 }
 
 func TestDisksKeepJustTheVersionsThatHaveNotExpired(t *testing.T) {
-	survey := sim.RunMany(t.Context(), 1, 1, 6, runtime.GOMAXPROCS(0), sim.Options{Keeping: true, NewestRules: true}, func(r sim.Result) {
+	survey := sim.RunMany(t.Context(), 1, 1, 6, runtime.GOMAXPROCS(0), sim.Options{Keeping: true}, func(r sim.Result) {
 		if r.Broken != nil {
-			t.Errorf("`ledgerwatch-lab sim --keeping --newest-rules --seed %d` breaks %v", r.Seed, r.Broken)
+			t.Errorf("`ledgerwatch-lab sim --keeping --seed %d` breaks %v", r.Seed, r.Broken)
 		}
 	})
 	if survey.Counts["versions kept"] == 0 {

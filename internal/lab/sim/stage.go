@@ -14,7 +14,6 @@ import (
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/session"
-	"quayside.example/ledgerwatch/reference"
 )
 
 // A Stage is a simulated union with no load and no storm, in which a script says what happens. Time passes only while the script waits.
@@ -25,11 +24,11 @@ type Stage struct{ w *world }
 type Setting struct {
 	Retention time.Duration // an hour, if zero
 	Absence   time.Duration // ten minutes, if zero
-	Lease     time.Duration // ten minutes, if zero. Only the newest rules are founded with it
+	Lease     time.Duration // ten minutes, if zero
 	Firms     int           // seven, if zero
 	Servers   int           // one for each firm, if zero
 	Shards    int           // one, if zero
-	Rules     uint16        // that it is founded with. If zero, the newest with an even seed and the first with an odd one
+	Rules     uint16        // the newest, if zero. Under earlier ones it serves nothing until it is upgraded
 	Rogue     charter.ID    // the server that can be given orders, if any. The oracle never counts on it
 }
 
@@ -44,9 +43,7 @@ func NewStage(seed uint64, setting Setting, opts Options) *Stage {
 		firms: cmp.Or(setting.Firms, 7), size: cmp.Or(setting.Servers, setting.Firms, 7), shards: cmp.Or(setting.Shards, 1), latency: 2 * ms, syncIn: 4 * ms, roundEvery: 50 * ms,
 		retention: cmp.Or(setting.Retention, time.Hour), absence: cmp.Or(setting.Absence, 10*time.Minute), cacheBytes: 1 << 20,
 	}
-	if w.rules = setting.Rules; w.rules == 0 && seed%2 == 0 {
-		w.rules = reference.NewestRules
-	}
+	w.rules = setting.Rules
 	w.lease, w.storm.rogue = setting.Lease, setting.Rogue
 	w.found()
 	return &Stage{w}

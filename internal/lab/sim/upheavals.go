@@ -24,10 +24,9 @@ func (w *world) freeze(m *machine, _ time.Duration) {
 }
 
 // leap has the whole union down or asleep while time passes. One server's clock may miss that for a while.
-// All leaps together are shorter than an idempotency key lasts, unless the rules see to it that none ages one.
 func (w *world) leap(slow *machine, d time.Duration) {
 	by := 5 * time.Minute
-	if w.rules >= charter.FourthRules && w.oneIn(2) {
+	if w.oneIn(2) {
 		by = 25 * time.Hour
 	}
 	if w.result.Counts["leaps of time"] > 4 {
@@ -66,8 +65,6 @@ func (w *world) amendAnything() {
 	if c.Version() == 0 {
 		changes = append(changes, []charter.Change{chartertest.RotateFirmKey("f1", 1)})
 	}
-	if c.Rules() >= charter.FourthRules {
-		changes = append(changes, []charter.Change{{Kind: charter.SetTerm, Name: "quota-mib", Term: pick(w, "0", "100000")}})
-	}
+	changes = append(changes, []charter.Change{{Kind: charter.SetTerm, Name: "quota-mib", Term: pick(w, "0", "100000")}})
 	w.amend(pick(w, changes...)...)
 }
