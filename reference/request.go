@@ -39,7 +39,7 @@ type Request struct {
 	Nonce [16]byte
 	Key   []byte
 
-	// Time is the client's own clock. Nothing depends on it, and nobody checks it.
+	// Time is a write's floor, which its revision exceeds. Before the fifth rules it was the client's wall clock.
 	Time Time
 	// Session and Seq name a write, so that it applies at most once. A process draws its session at random,
 	// and numbers its writes to each shard from 0. Done says that it will never again send a write numbered

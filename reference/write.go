@@ -46,7 +46,7 @@ func (m *Machine) write(w write, p *Result) {
 	switch {
 	case m.terms.ShardOf(w.Key) != m.shard:
 		p.Status = WrongShard
-	case m.isFull():
+	case m.isFull() || !m.hasRoomAbove(m.floorOf(w.Request)):
 		p.Status = Busy
 	case !m.terms.Is(w.Client, charter.Client) || !hasSigned(m.checker.At(m.terms.Version()), w.Client, w.digest, w.Signature):
 		p.Status = Unsigned
@@ -92,6 +92,7 @@ func (m *Machine) apply(w write) decision {
 	case old.Revision != 0 && !m.terms.May(w.Client, charter.Write, w.Key), (w.Op == Put || w.leavesFirstTombstone()) && m.isAtQuota(w.Client):
 		d = decision{status: Denied}
 	case w.Op == Put || old.Exists() || w.leavesFirstTombstone():
+		m.raiseClock(m.floorOf(w.Request))
 		d.revision = m.proposal()
 		m.header.clock = Time(d.revision)
 		record := m.leaveVersion(w.outcome, &Version{Revision: d.revision, Position: w.position, Write: *w.Request}, &old.Record)

@@ -3,120 +3,131 @@ package member
 import (
 	"time"
 
-	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/policy"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/clock"
 	"quayside.example/ledgerwatch/reference"
 )
 
-// Time returns what the server knows of the union's time, by which every shard goes.
-func (s *Server) Time() policy.Reading { return s.Clock.Read(reference.TimeOf(s.Wall()), s.Now()) }
+// No leader, follower or closer takes a number above its own latest: it waits for its latest to get there.
+//
+// Attack: a gateway or a leader names a time in the future. Every answer about the shard would have to wait for that time.
+// Defence: only the rogue's own call or entry waits. There is no tolerance, since the rogue could delay everybody by that much.
 
-// shardTime returns the union's time, or that of a member which cannot be expected to have it: an older build, or one that may hear too few firms.
-func (m *Member) shardTime() reference.Time {
-	union, now := m.srv.Time(), m.srv.Now()
-	t := union.Agreed
-	for _, id := range m.epoch.Seats.Servers() {
-		if id == m.srv.Self.Server {
-			continue
-		}
-		if p := m.srv.Peers.Watch(id, now); m.srv.Clock.IsLackedBy(p, now) || !m.srv.BuildOf.Speaks(id, frame.ProtocolWithTime) {
-			t = min(t, p.Time(now))
-		}
+// Latest returns the upper end of the server's interval of the union's time, or 0 if it has none.
+func (s *Server) Latest() reference.Time {
+	latest, ok := s.Clock.Latest(s.Now())
+	if ok {
+		s.lastLatest = latest
 	}
-	return t
+	return latest
 }
 
-// entryTime returns the time for an entry. If that is unknown it returns 1, which leaves the shard's where it is.
-func (l *leader) entryTime() reference.Time {
-	if l.m.opensEra() && l.m.mayLeapBy() > policy.ConfirmedWithin {
-		return 1
+// highestIn returns the highest time that a request could bring into the shard's state: a floor, a birth or a stamp.
+func (s *Server) highestIn(q *reference.Request) reference.Time {
+	if q.Step == nil {
+		return q.Time
 	}
-	if now := l.m.srv.Now(); !l.m.srv.Time().IsBorneOut && (l.followers[0].IsSilent(now) || l.followers[1].IsSilent(now)) { // it may return with an earlier one
-		return 1
+	var highest reference.Time
+	if q.Step.Txn == nil {
+		return 0
 	}
-	return max(1, l.m.shardTime())
+	if q.Step.Prepare {
+		highest = q.Step.Txn.Time
+	}
+	for i := range q.Step.Receipts {
+		highest = max(highest, reference.Time(q.Step.Receipts[i].Stamp(s.Checker, epoch.Notarize)))
+	}
+	return highest
 }
 
-// opensEra reports whether the next time will tell readers which revisions may have lost writes. One that may be far behind must not do that.
-func (m *Member) opensEra() bool {
-	records := m.copy.Records()
-	return records != nil && m.srv.Checker.Charter().Rules() >= charter.FourthRules && !records.HasOpened(m.epoch.Era)
-}
-
-// mayLeapBy returns how far the shard's time may be behind the one that it will have once all servers are up, and their clocks right.
-func (m *Member) mayLeapBy() time.Duration {
-	union := m.srv.Time()
-	return union.Doubt + union.Announced.Sub(m.shardTime())
-}
-
-// awaitsTime reports whether a client's write must wait. It might get a lower revision than one before an outage.
-// Or, before rules 4, its memo or the version that it replaces might not last its term, or its first copy's memo has not.
-func (m *Member) awaitsTime(q *reference.Request) bool {
-	isWrite := !q.IsRead() && (q.Step == nil || q.Step.Prepare && q.Step.Txn != nil)
-	return isWrite && (!m.isSureOfTime() || m.isAhead() || m.mayRepeatUnseen(q) || m.hasOlderRules() && (m.wouldBackdate(q) || m.hasOverdueTxn()))
-}
-
-// isSureOfTime reports whether no write on any shard can have been answered with a later time than this one's next entry will have.
-func (m *Member) isSureOfTime() bool {
-	isSure, now := m.srv.Time().IsSure, m.srv.Now()
-	if m.srv.Clock.HearsEnough() {
-		return isSure
+// untilReached is [clock.Reader.UntilReached], for which a latest that has since lapsed will do.
+func (s *Server) untilReached(t reference.Time) (wait time.Duration, isPlausible bool) {
+	if t <= s.lastLatest || t <= s.Latest() {
+		return 0, true
 	}
-	for _, id := range m.epoch.Seats.Servers() {
-		var p *policy.Peer
-		if id != m.srv.Self.Server {
-			p = m.srv.Peers.Watch(id, now)
-		}
-		isSure = isSure && m.srv.Clock.IsSureBeside(p, m.isDraining(id), now)
-	}
-	return isSure
+	return s.Clock.UntilReached(s.Now(), t)
 }
 
-// isAhead reports whether the union's time has fallen behind the shard's clock, and will soon catch up. Until then, later writes elsewhere would get lower revisions.
-func (m *Member) isAhead() bool {
-	ahead := m.copy.Clock().Sub(m.srv.Time().Agreed)
-	return m.leader != nil && ahead > policy.SpreadsWithin/2 && ahead < mostAwaited
+// untilTimely returns how long an entry must wait before this server looks at it again, or 0 if it has reached every time in it.
+func (s *Server) untilTimely(e *reference.Entry) time.Duration {
+	highest := e.Time
+	for i := range e.Requests {
+		highest = max(highest, s.highestIn(&e.Requests[i]))
+	}
+	if highest <= timeless {
+		return 0
+	}
+	wait, _ := s.untilReached(highest)
+	return wait
 }
 
-// wouldBackdate reports whether a write must wait, since what it leaves would expire early if the shard's time leapt.
-// One that leaves a memo waits on any doubt, or if its client and a member say that it is later. Others wait only if all members share the doubt.
-func (m *Member) wouldBackdate(q *reference.Request) bool {
-	clients, leavesMemo := q.Time, q.Idempotency.IsSet()
-	if q.Step != nil {
-		clients, leavesMemo = q.Step.Txn.Time, q.Step.Txn.Idempotency.IsSet()
-	}
-	if leavesMemo {
-		_, fastest := m.seatClocks()
-		return m.mayLeapBy() > mostBackdated || min(fastest, clients).Sub(m.shardTime()) > mostBackdated
-	}
-	if m.srv.Time().Doubt <= mostBackdated {
+// timeless is the time of an entry whose leader has no latest. It leaves the shard's clock where it is, so epochs open and gets go on.
+const timeless reference.Time = 1
+
+// entryTime returns the time that an entry would have now.
+func (l *leader) entryTime() reference.Time { return max(timeless, l.m.srv.Latest()) }
+
+// holdBack takes over a call that cannot go into an entry at some latest, and reports whether it has.
+// The call waits apart, so that it delays no other. One that no honest client can have sent is refused.
+func (l *leader) holdBack(c call, latest reference.Time) bool {
+	srv := l.m.srv
+	if c.Request.IsRead() {
 		return false
 	}
-	slowest, _ := m.seatClocks()
-	return slowest.Sub(m.shardTime()) > mostBackdated
-}
-
-// seatClocks returns the range of the three members' wall clocks. One that is unknown is 0.
-func (m *Member) seatClocks() (slowest, fastest reference.Time) {
-	now := m.srv.Now()
-	slowest, fastest = m.clock(), m.clock()
-	for _, id := range m.epoch.Seats.Servers() {
-		if id != m.srv.Self.Server {
-			clock := m.srv.Peers.Watch(id, now).Clock(now)
-			slowest, fastest = min(slowest, clock), max(fastest, clock)
-		}
-	}
-	return slowest, fastest
-}
-
-// awaitsSpread reports whether an entry's callers must wait, because the union's time has just leapt. A shard that has yet to hear
-// of that could give their next writes lower revisions.
-func (l *leader) awaitsSpread(p *pending) bool {
-	if len(p.entry.Requests) == 0 || l.m.srv.Now()-p.sent.At >= policy.SpreadsWithin {
+	highest := srv.highestIn(&c.Request)
+	if latest != 0 && highest <= latest {
 		return false
 	}
-	union := l.m.srv.Time()
-	isWorthWaiting := p.outcome.Clock.Sub(union.Agreed) < policy.SpreadsWithin // an older build may have left the shard days ahead
-	return p.outcome.Clock > union.Spread && isWorthWaiting
+	wait, isPlausible := srv.Clock.UntilReached(srv.Now(), highest)
+	if !isPlausible {
+		srv.Out.Shed(c.from, c.Request.Digest())
+		return true
+	}
+	if due := srv.Now() + wait; l.untimely.count == 0 || due < l.timelyAt {
+		l.timelyAt = due
+	}
+	l.untimely.add(srv, c)
+	srv.StepAt(l.m.shard, l.timelyAt)
+	return true
+}
+
+// releaseTimely queues the calls that have waited long enough.
+func (l *leader) releaseTimely() {
+	if l.untimely.count == 0 {
+		return
+	}
+	if l.m.srv.Now() < l.timelyAt {
+		l.m.srv.StepAt(l.m.shard, l.timelyAt)
+		return
+	}
+	for _, c := range l.untimely.takeAll(l.m.srv) {
+		l.take(c)
+	}
+}
+
+// A lead is a stretch of time by which a shard was found to be ahead of the union's. Only earlier rules can have taken it there,
+// and they answered writes without waiting. A fresh snapshot within the stretch would miss those.
+type lead struct{ from, to reference.Time }
+
+func (m *Member) noteLead() {
+	shards := m.copy.Clock()
+	if shards <= m.lead.to || shards.Sub(m.srv.lastLatest) <= clock.Span {
+		return
+	}
+	if latest := m.srv.Latest(); latest != 0 && shards.Sub(latest) > clock.Span {
+		m.lead = lead{from: latest - min(latest, reference.Time(longestCall)), to: shards}
+	}
+}
+
+// Ahead returns how long the shard's writes and snapshots must still wait for the union's time to reach its own.
+func (m *Member) Ahead() time.Duration {
+	if m.lead.to <= m.srv.lastLatest {
+		return 0
+	}
+	return m.lead.to.Sub(m.srv.lastLatest)
+}
+
+// MayMissWrites reports whether writes above a revision may have been answered before the union's time had reached it.
+func (m *Member) MayMissWrites(revision uint64) bool {
+	return m.lead.from <= reference.Time(revision) && reference.Time(revision) < m.lead.to
 }

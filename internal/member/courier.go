@@ -105,7 +105,7 @@ func (s *Server) TickErrands() {
 	c.admitReminders(now)
 	c.debtors = nil
 	for _, l := range c.busy {
-		c.takeBackLate(l, now, s.Time().Agreed)
+		c.takeBackLate(l, now, s.lastLatest)
 		c.noteDebtors(l, now)
 	}
 	c.busy = slices.DeleteFunc(c.busy, func(l *lane) bool {

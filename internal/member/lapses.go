@@ -61,7 +61,7 @@ func (m *Member) mayRepeatUnseen(q *reference.Request) bool {
 	if !hasMemo {
 		return false
 	}
-	next := max(records.Clock(), m.shardTime()) + reference.Time(tickEvery)
+	next := max(records.Clock(), m.srv.Latest()) + reference.Time(tickEvery)
 	willLeap := next.Sub(records.Clock()) > mostBackdated
 	if l.landed == 0 && !willLeap {
 		return false

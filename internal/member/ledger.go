@@ -8,7 +8,6 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/policy"
 	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
@@ -42,12 +41,15 @@ func (m *Member) isFull() bool {
 func (m *Member) clock() reference.Time { return reference.TimeOf(m.srv.Wall()) }
 
 // mayTake reports whether an entry that has no receipt may join the ledger now. One with an invented charter could never be run,
-// and one with a time far ahead would take the shard's clock there for good. The entry that opens an epoch names its era.
+// and one with a time above this server's latest would take the shard's clock there for good. The entry that opens an epoch names its era.
 func (m *Member) mayTake(e *reference.Entry) bool {
+	if m.srv.untilTimely(e) > 0 {
+		return false
+	}
 	if e.Time == 0 {
 		return e.Before() != m.epoch.Base
 	}
-	return e.Era == m.epoch.Era && e.Time <= m.srv.Time().Announced+reference.Time(policy.ClockLead) && e.KnownTo(m.srv.Checker.Charter())
+	return e.Era == m.epoch.Era && e.KnownTo(m.srv.Checker.Charter())
 }
 
 // runNext runs the next entry, if the records have reached it and the batch has room.

@@ -14,16 +14,6 @@ import (
 
 func (m *Member) hasOlderRules() bool { return m.srv.Checker.Charter().Rules() < charter.FourthRules }
 
-// hasOverdueTxn reports whether a transaction could commit later than fills allow for. They would stop at its version, and miss those that are written now.
-// A follower asks too, or it would forward a write that the leader must drop, and then complain.
-func (m *Member) hasOverdueTxn() bool {
-	if !m.isFull() {
-		return false
-	}
-	records, allowed := m.copy.Records(), reference.AssumedLateness(m.srv.Checker.Charter().Limits())
-	return records != nil && records.HasLocks() && m.shardTime().Sub(records.Settled()) > allowed-reference.MaxLife
-}
-
 // mayMistakeVersion reports whether a step would compare a version for a client that has not heard of the shard's last recovery.
 // Versions can repeat after one, and only a client that knows of it guards against that.
 func (m *Member) mayMistakeVersion(q *reference.Request) bool {

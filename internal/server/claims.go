@@ -82,7 +82,7 @@ func (r *readers) step() {
 	if len(r.firms) == 0 && r.walks.bytes == 0 {
 		return
 	}
-	began, clock := r.n.setup.Now(), r.n.shared.Time().Announced
+	began, clock := r.n.setup.Now(), r.n.shared.Latest()
 	r.walks.expire(began)
 	r.firms = slices.DeleteFunc(r.firms, func(q *firmAsks) bool {
 		q.dropEnded(began)
@@ -124,9 +124,10 @@ func (r *readers) wake() {
 
 // look hurries the shards for which an ask waits. The others' parts become ready only with those, or after a while, so that they share a seal.
 func (r *readers) look(a *claimsAsk, now time.Duration, clock reference.Time) {
-	ahead := reference.Time(a.Query.Through).Sub(clock)
+	ahead := aheadOf(clock, a.Query.Through)
 	if !a.Quiet && 0 < ahead && ahead <= farthestAhead {
 		a.lookedAt = now
+		r.n.time.flushAt(now + ahead)
 	}
 	isDue := now-a.lookedAt >= gatherFor
 	if !isDue && ahead > 0 {
@@ -142,6 +143,14 @@ func (r *readers) look(a *claimsAsk, now time.Duration, clock reference.Time) {
 	if a.gathered = len(a.waiting) - waits; isDue || waits == 0 {
 		a.lookedAt, a.ready, a.waiting, a.gathered = now, append(a.ready, a.waiting[waits:]...), a.waiting[:waits], 0
 	}
+}
+
+// aheadOf returns how far a revision is ahead of the server's latest. With no latest it cannot tell, and claims whatever is settled.
+func aheadOf(latest reference.Time, revision uint64) time.Duration {
+	if latest == 0 {
+		return 0
+	}
+	return reference.Time(revision).Sub(latest)
 }
 
 // await hurries a part's shard, and reports whether that has yet to be settled.
@@ -165,7 +174,7 @@ func (r *readers) isWorthWaiting(a *claimsAsk, p *frame.Part, clock reference.Ti
 // decline returns why a part is to get no claim, if there is a reason other than that it must wait.
 func (r *readers) decline(a *claimsAsk, p *frame.Part, clock reference.Time) frame.Decline {
 	m, q, d := r.n.shards.find(p.Shard), &a.Query, frame.Decline{Shard: p.Shard}
-	if m == nil || m.Epoch().Number != p.Epoch || !m.MayClaim() {
+	if m == nil || m.Epoch().Number != p.Epoch || !m.MayClaim() || m.MayMissWrites(q.Through) {
 		return frame.Decline{Shard: p.Shard, Why: frame.Unable}
 	}
 	c := r.n.store.Copy(p.Shard)
@@ -173,7 +182,7 @@ func (r *readers) decline(a *claimsAsk, p *frame.Part, clock reference.Time) fra
 	case q.Oldest() < max(c.Compacted(), m.ReadableFrom()) || q.After != 0 && q.After < m.ReadableFrom():
 		d.Why, d.Revision = frame.Compacted, max(c.Compacted(), m.ReadableFrom())
 	case settled >= q.Through:
-	case reference.Time(q.Through).Sub(clock) > farthestAhead:
+	case aheadOf(clock, q.Through) > farthestAhead:
 		d.Why = frame.Future
 	case a.Quiet && m.Epoch().Leader() == r.n.shared.Self.Server:
 		if d.Revision = c.FirstChange(q); d.Revision != 0 {

@@ -14,16 +14,15 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// The server's own rows, beside those of package store. Numbers in keys are big-endian.
+// The server's own rows, beside those of package store. Numbers in keys are big-endian. Old disks have a row 'U', which nothing reads.
 const (
 	rowOwner       = 'O' // union[32] server
 	rowOrigin      = 'P' // hash[32] version server: the charter from which the disk was last adopted, and its server there
 	rowVouched     = 'T' // shard → a [member.Vouched] in JSON, from before the disk was last adopted
 	rowEarlierKey  = 'K' // server: one whose own disk or backup this was, before its key was rotated
 	rowAmendment   = 'A' // version → a certified amendment
-	rowIncarnation = 'I' // incarnation[16] → the number of its newest seal, and its clock then, for older builds. A disk that is known to lack some of what it synced has no such row
+	rowIncarnation = 'I' // incarnation[16] → the number of its newest seal. A disk that is known to lack some of what it synced has no such row
 	rowNextSeal    = 'N' // a number above those of all the seals of incarnations that have no row
-	rowTime        = 'U' // the union's time at the last sync
 	rowShard       = 'E' // shard → its newest epoch, as package member saves it. It is never deleted
 	rowBase        = 'B' // shard era epoch → the index of that epoch's base
 	rowAwaited     = 'S' // shard → an epoch, and the servers for which its `recover` waits
@@ -39,7 +38,6 @@ type rows struct {
 	disk     disk.Disk
 	version  int // of the last amendment that is kept
 	newest   map[chain.Incarnation]uint64
-	time     reference.Time // the union's, when the disk was opened
 	nextSeal uint64
 	// earlierKeys are the servers that this one has taken over from.
 	earlierKeys map[charter.ID]bool
@@ -119,10 +117,6 @@ func (r *rows) loadSeals() error {
 			r.nextSeal = max(r.nextSeal, r.newest[i]+1)
 			return nil
 		}),
-		r.each(rowTime, func(_, row []byte) error {
-			r.time = reference.Time(wire.NewReader(row).UintBelow(reference.EndOfTime))
-			return nil
-		}),
 		r.each(rowNextSeal, func(_, number []byte) error {
 			r.nextSeal = max(r.nextSeal, wire.NewReader(number).Uint())
 			return nil
@@ -155,12 +149,10 @@ func (r *rows) eachShard(visit func(charter.Shard, []byte) error) error {
 	})
 }
 
-func (r *rows) keepSeal(s *chain.Seal, clock reference.Time) {
+func (r *rows) keepSeal(s *chain.Seal) {
 	r.newest[s.Incarnation] = s.Number
-	r.disk.Set(append([]byte{rowIncarnation}, s.Incarnation[:]...), wire.AppendUint(wire.AppendUint(nil, s.Number), clock))
+	r.disk.Set(append([]byte{rowIncarnation}, s.Incarnation[:]...), wire.AppendUint(nil, s.Number))
 }
-
-func (r *rows) keepTime(t reference.Time) { r.disk.Set([]byte{rowTime}, wire.AppendUint(nil, t)) }
 
 func (r *rows) isHeirOf(i chain.Incarnation) bool { return r.newest[i] != 0 }
 

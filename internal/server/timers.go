@@ -1,6 +1,10 @@
 package server
 
-import "time"
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/internal/clock"
+)
 
 // TickEvery is how often a [Node] must be ticked.
 const TickEvery = 50 * time.Millisecond
@@ -29,6 +33,8 @@ const (
 	longPause = 2 * time.Second
 	// clockJump is how far the wall clock may step before the incarnation ends.
 	clockJump = time.Second
+	// A server that has had no time for timelessFor says so, and again after each warnEvery. Councillors that all restart take less.
+	timelessFor, warnEvery = 3 * time.Second, time.Minute
 	// syncEvery is the longest that anything stays unsynced, even if nothing waits for it.
 	syncEvery = time.Second
 	// ageEvery is how often the newest writes may be made readable for the goroutines that supply other servers.
@@ -68,7 +74,7 @@ const (
 	// gatherFor is how long the shards that are settled wait for the others of their ask.
 	gatherFor = 25 * time.Millisecond
 	// A read waits for a revision that is at most farthestAhead of the clock. An ask is forgotten after askFor.
-	farthestAhead, askFor = time.Second, 3 * time.Second
+	farthestAhead, askFor = clock.Span, 3 * time.Second
 	// A firm's asks hold at most about mostAskBytes. Each counts for askBytes, and each of its parts for partBytes, besides their keys.
 	mostAskBytes, askBytes, partBytes = 4 << 20, 2 << 10, 256
 	// Watchers share claims of up to about mostSharedBytes, for at most sharedFor. That is less than a watch's step.

@@ -43,8 +43,10 @@ type ServerStatus struct {
 	// Starting says that it waits for the councillors to say whether its disk is old.
 	Starting bool
 	Charter  int // the newest version that it has
-	// AwaitsTime says that it takes no writes, as others may have given out later revisions.
-	AwaitsTime bool
+	// NoTime is set if it lacks the union's time, and so takes no writes.
+	NoTime *frame.NoTime
+	// ShardAhead is how long one of its shards must wait for that time to reach its own.
+	ShardAhead time.Duration
 	// LeaseLeft is how long it may still serve, if too few councillors renew its lease. It is otherwise nil.
 	LeaseLeft *time.Duration
 	// Skew is the least by which its clock is ahead of this client's, or behind if negative. No delay can add to it.
@@ -162,7 +164,7 @@ func describeServer(c *charter.Charter, p *peer, now time.Duration) ServerStatus
 	v := ServerStatus{ID: p.id, Skew: p.skew, Name: m.Name, Firm: c.FirmName(m.Firm)}
 	if f := p.status; f != nil {
 		v.Starting, v.Charter, v.AuditLag, v.CPU, v.Sent, v.LogBytes = f.Starting, f.Charter, f.AuditLag, f.CPU, f.Sent, f.LogBytes
-		v.clock, v.LeaseLeft, v.lacksRoom, v.AwaitsTime = f.Clock.Wall(), f.LeaseLeft, f.LacksRoom, f.AwaitsTime
+		v.clock, v.LeaseLeft, v.lacksRoom, v.NoTime, v.ShardAhead = f.Clock.Wall(), f.LeaseLeft, f.LacksRoom, f.NoTime, f.ShardAhead
 		v.Served, v.DiskFree, v.DiskSize, v.PeakMemory, v.Age = f.Served, f.DiskFree, f.DiskSize, f.PeakMemory, now-p.answeredAt
 	}
 	return v

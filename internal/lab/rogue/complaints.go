@@ -100,7 +100,7 @@ func zombie(r *Rogue) conduct {
 			e, victim := s.epoch, r.peers(s.epoch)[0]
 			restarted := &closing.Report{Shard: e.Shard, Epoch: e.Number, Flags: closing.Full | closing.Stopped | closing.Alone | closing.HasEnd, End: e.Base}
 			p := r.sealAs(r.randomIncarnation(), 1, restarted, &closing.Consent{Shard: e.Shard, Number: e.Number + 1})
-			r.tell(victim, &frame.Ping{Clock: reference.TimeOf(r.setup.Wall()), Charter: r.charter().Version(), Newest: p.Head()})
+			r.tell(victim, &frame.Ping{Charter: r.charter().Version(), Newest: p.Head()})
 			r.tell(victim, &frame.Statements{Parcel: p})
 			r.struck = true
 		}

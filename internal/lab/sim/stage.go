@@ -202,7 +202,7 @@ func (s *Stage) SpendDisk(id charter.ID, d time.Duration) {
 // SetClock puts a machine's wall clock so far ahead of the true time.
 func (s *Stage) SetClock(id charter.ID, ahead time.Duration) { s.w.machines[id].skew = ahead }
 
-// Mislead has a server take all others' clocks, and so the union's time, to be so far behind.
+// Mislead has a server take the union's time to be so far behind, as only a faulty one can.
 func (s *Stage) Mislead(id charter.ID, behind time.Duration) { s.w.machines[id].misledBy = behind }
 
 // Image returns a copy of all that a server has synced, which nothing marks as a copy.
