@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -66,6 +67,8 @@ type ServerStatus struct {
 	DiskFree  uint64       `json:"disk_free_bytes"`
 	DiskSize  uint64       `json:"disk_size_bytes"`
 	Sent      Traffic      `json:"sent_bytes"`
+	// NoTime is for how long it has lacked the union's time, and so has taken no writes.
+	NoTime float64 `json:"no_time_s"`
 }
 
 // Council is the council in a [Status]. With fewer than Quorum voting, no member of a shard can be replaced.
@@ -111,7 +114,7 @@ func (l *lookout) status(ctx context.Context) Status {
 	status.Warnings = append(status.Council.warnings(), handoverWarnings(c, polled)...)
 	status.Warnings = append(status.Warnings, diskWarnings(polled.Servers)...)
 	status.Warnings = append(status.Warnings, clockWarnings(polled.Servers)...)
-	status.Warnings = append(status.Warnings, timeWarnings(polled.Servers)...)
+	status.Warnings = append(status.Warnings, timeWarnings(c, polled.Servers)...)
 	if ahead := polled.RevisionsAhead.Round(time.Minute); ahead > time.Minute {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("Revisions are %v ahead of the servers' clocks, and cannot go back. Disks keep ledgers and garbage that much longer: see that they have room.", ahead))
 	}
@@ -126,9 +129,13 @@ func (l *lookout) status(ctx context.Context) Status {
 		if hasRetired := standing != charter.Active && s.Seats == 0; hasRetired && state != Exposed {
 			continue
 		}
+		var noTime time.Duration
+		if s.NoTime != nil {
+			noTime = s.NoTime.For
+		}
 		status.Servers = append(status.Servers, ServerStatus{
 			Name: c.Called(s.ID), Firm: s.Firm, State: state, Standing: standing.String(), Reachable: s.Reachable,
-			Build: s.Build, Refused: textOf(s.Refused),
+			Build: s.Build, Refused: textOf(s.Refused), NoTime: noTime.Seconds(),
 			Seats: s.Seats, Leads: s.Leads, Filling: s.Filling, Starting: s.Starting, AuditLag: s.AuditLag.Seconds(),
 			Served: s.Served, Rate: seen.servers[s.ID].rates.served, CPU: s.CPU.Seconds(),
 			LogBytes: s.LogBytes, DiskFree: s.DiskFree, DiskSize: s.DiskSize, Sent: Traffic(s.Sent),
@@ -150,17 +157,32 @@ func diskWarnings(servers []client.ServerStatus) []string {
 	return []string{"Some disks are nearly full: " + strings.Join(full, ", ") + ". Those servers can replace no member that fails. Free some space."}
 }
 
-func timeWarnings(servers []client.ServerStatus) []string {
-	var waiting []string
+func timeWarnings(c *charter.Charter, servers []client.ServerStatus) (warnings []string) {
+	var waiting, unheard, ahead []string
 	for _, s := range servers {
-		if s.Reachable && s.AwaitsTime {
-			waiting = append(waiting, s.Name)
+		if s.Reachable && s.NoTime != nil {
+			waiting = append(waiting, fmt.Sprintf("%s for %v", s.Name, s.NoTime.For.Round(time.Second)))
+			for _, id := range s.NoTime.Unheard {
+				if c.Is(id, charter.Councillor) && !slices.Contains(unheard, c.Called(id)) {
+					unheard = append(unheard, c.Called(id))
+				}
+			}
+		}
+		if s.Reachable && s.ShardAhead > 0 {
+			ahead = append(ahead, fmt.Sprintf("on %s for %v", s.Name, s.ShardAhead.Round(time.Second)))
 		}
 	}
-	if waiting == nil {
-		return nil
+	if waiting != nil {
+		why := "The councillors that they hear disagree."
+		if unheard != nil {
+			why = "They get no time, or get it late, from " + strings.Join(unheard, ", ") + ". Start or reconnect those councillors."
+		}
+		warnings = append(warnings, "Writes wait, since servers have lacked the union's time: "+strings.Join(waiting, ", ")+". "+why)
 	}
-	return []string{"Writes wait on " + strings.Join(waiting, ", ") + ", since servers that those do not hear may have given out later revisions. Start the servers that are down, or evict them."}
+	if ahead != nil {
+		warnings = append(warnings, "Earlier rules have left shards ahead of the union's time. Their writes and snapshots wait for it to catch up: "+strings.Join(ahead, ", ")+".")
+	}
+	return warnings
 }
 
 // mostSkew is how far apart clocks may be without a warning.

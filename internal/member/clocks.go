@@ -111,6 +111,9 @@ type lead struct{ from, to reference.Time }
 
 func (m *Member) noteLead() {
 	shards := m.copy.Clock()
+	if shards != 0 && shards < m.lead.to { // the entries have been set aside
+		m.lead = lead{}
+	}
 	if shards <= m.lead.to || shards.Sub(m.srv.lastLatest) <= clock.Span {
 		return
 	}

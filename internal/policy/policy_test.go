@@ -92,7 +92,7 @@ func run(ps *policy.Peers, now, length time.Duration, each func(now time.Duratio
 func TestOwnPauseIsNoEvidence(t *testing.T) {
 	ps := policy.Peers{FirmOf: firmOf}
 	p := ps.Watch(1, 0)
-	now := run(&ps, 0, time.Second, func(now time.Duration) { p.Pinged(now, chain.Incarnation{}, 1, false) }) + time.Minute
+	now := run(&ps, 0, time.Second, func(now time.Duration) { p.Pinged(now, chain.Incarnation{}, false) }) + time.Minute
 	if p.IsSilent(now) || p.IsSilent(run(&ps, now, 400*time.Millisecond, func(time.Duration) {})) {
 		t.Error("a peer is silent for the time that this server was paused")
 	}
@@ -151,7 +151,7 @@ func TestStallsOfAllPeersSoonStopBeingGrounds(t *testing.T) {
 	now := run(&ps, 0, time.Minute, func(now time.Duration) {
 		for id := range charter.ID(5) {
 			if p := ps.Watch(id, now); (now+time.Duration(id)*time.Second)%(5*time.Second) > 800*time.Millisecond {
-				p.Pinged(now, chain.Incarnation{}, 1, false)
+				p.Pinged(now, chain.Incarnation{}, false)
 			} else if p.IsSilent(now) {
 				lastGround = now
 			}
@@ -159,7 +159,7 @@ func TestStallsOfAllPeersSoonStopBeingGrounds(t *testing.T) {
 	})
 	run(&ps, now, 30*time.Second, func(now time.Duration) {
 		for _, p := range ps.All() {
-			p.Pinged(now, chain.Incarnation{}, 1, false)
+			p.Pinged(now, chain.Incarnation{}, false)
 		}
 	})
 	if lastGround > 5*time.Second || ps.Timeout() != 500*time.Millisecond {
@@ -194,7 +194,7 @@ func TestAServerStuttersOnlyBesideFirmsThatDoNot(t *testing.T) {
 		run(&ps, 0, 10*time.Second, func(now time.Duration) {
 			for id := range charter.ID(16) {
 				if !slices.Contains(c.slow, id) || now%(300*time.Millisecond) == 0 {
-					ps.Watch(id, now).Pinged(now, chain.Incarnation{}, 1, false)
+					ps.Watch(id, now).Pinged(now, chain.Incarnation{}, false)
 				}
 			}
 		})
@@ -239,7 +239,7 @@ func TestALatePingDoesNotSetAClockBack(t *testing.T) {
 		{0, 0, 0}, {40 * time.Millisecond, 0, time.Millisecond}, {time.Second, 901 * time.Millisecond, time.Second},
 	} {
 		now += policy.PingEvery
-		p.Pinged(now, chain.Incarnation{}, reference.Time(now-c.behind), false)
+		p.Pinged(now, chain.Incarnation{}, false)
 		if got := now - time.Duration(p.Clock(now)); got < c.least || got > c.most {
 			t.Errorf("a ping that is %v behind puts the clock %v behind", c.behind, got)
 		}

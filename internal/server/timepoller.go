@@ -65,7 +65,7 @@ func (t *timePoller) hear(from charter.ID, f *frame.Time) {
 	now := t.n.setup.Now()
 	t.reader.Hear(now, from, f.Reply)
 	if f.State == clock.Serving {
-		t.servedAt[from] = min(f.Sent, now)
+		t.servedAt[from] = min(f.Ask.Sent, now)
 	}
 }
 

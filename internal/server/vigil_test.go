@@ -19,7 +19,6 @@ import (
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/reference"
 )
 
 // A lone server runs by itself, the same each time. So one that has run for less long is a snapshot of another.
@@ -87,7 +86,7 @@ func (l *lone) run(d time.Duration) error {
 	for end := l.now + d; l.now < end; l.now += server.TickEvery {
 		for _, id := range l.union.Servers() {
 			seal := &chain.Seal{Process: chain.Process{Server: id, Incarnation: chain.Incarnation{1}}}
-			l.node.Handle(transport.Peer{Member: id}, &frame.Ping{Clock: reference.TimeOf(l.Wall()), Newest: chain.Head{Seal: seal}})
+			l.node.Handle(transport.Peer{Member: id}, &frame.Ping{Newest: chain.Head{Seal: seal}})
 		}
 		if wait := l.wait; wait != nil {
 			l.wait = nil

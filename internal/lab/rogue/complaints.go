@@ -5,6 +5,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/clock"
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -54,38 +55,37 @@ func drag(r *Rogue) conduct {
 	}}
 }
 
-// rewritePings returns a hook that changes a copy of each ping.
-func (r *Rogue) rewritePings(change func(peer charter.ID, p *frame.Ping)) func(transport.Peer, frame.Frame) frame.Frame {
+// rewriteEach returns a hook that changes a copy of each frame of one kind.
+func rewriteEach[F any](r *Rogue, change func(peer charter.ID, f *F)) func(transport.Peer, frame.Frame) frame.Frame {
 	return func(peer transport.Peer, f frame.Frame) frame.Frame {
-		ping, ok := f.(*frame.Ping)
+		original, ok := any(f).(*F)
 		if !ok {
 			return f
 		}
-		changed := *ping
+		changed := *original
 		change(peer.Member, &changed)
 		r.struck = true
-		return &changed
+		return any(&changed).(frame.Frame)
 	}
 }
 
-// freezeClock has its Node believe that the others' clocks stand still, and hides the complaints that follow. Its own pings tell the true time.
+// freezeClock keeps the councillors' replies from its Node, and hides that and the complaints that follow.
 func freezeClock(r *Rogue) conduct {
-	frozen := reference.TimeOf(r.setup.Wall())
 	return conduct{
-		hear: r.rewritePings(func(_ charter.ID, p *frame.Ping) { p.Clock, p.Used = frozen, 0 }),
+		hear: rewriteEach(r, func(_ charter.ID, f *frame.Time) { f.Reply = clock.Reply{} }),
+		send: rewriteEach(r, func(_ charter.ID, p *frame.Ping) { p.LacksTime = false }),
 		say:  rewrite(func(report *closing.Report) { report.Complains, report.Marks = nil, nil }),
 	}
 }
 
 func wrongClock(r *Rogue) conduct {
-	return conduct{send: r.rewritePings(func(peer charter.ID, p *frame.Ping) {
-		p.Clock = [...]reference.Time{1, reference.EndOfTime - 1}[peer%2]
-	})}
+	const ahead = reference.Time(time.Hour)
+	return conduct{hear: rewriteEach(r, func(_ charter.ID, f *frame.Time) { f.Number, f.Reserve = f.Number+ahead, f.Reserve+ahead })}
 }
 
 // feignLeaving announces a planned stop in every other second, since those leave no mark.
 func feignLeaving(r *Rogue) conduct {
-	return conduct{send: r.rewritePings(func(_ charter.ID, p *frame.Ping) { p.Leaving = r.now()/time.Second%2 == 0 })}
+	return conduct{send: rewriteEach(r, func(_ charter.ID, p *frame.Ping) { p.Leaving = r.now()/time.Second%2 == 0 })}
 }
 
 // zombie shows one peer in each shard a new incarnation each second, which consents to a seat and never takes it.

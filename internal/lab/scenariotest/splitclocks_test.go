@@ -190,7 +190,7 @@ func TestServersThatAreBackFirstBackdateNoWrite(t *testing.T) {
 				}
 				s.Start(first...)
 				s.expectWritesToWait(key)
-				if !slices.ContainsFunc(s.status().Servers, func(v session.ServerStatus) bool { return v.AwaitsTime }) { // H3562
+				if !slices.ContainsFunc(s.status().Servers, func(v session.ServerStatus) bool { return v.NoTime != nil }) { // H3562
 					s.Error("the status does not say that writes wait")
 				}
 				s.expect(bob, key, "old")
