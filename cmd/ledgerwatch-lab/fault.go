@@ -67,7 +67,7 @@ lab.json names, and start it. With several hosts, partition and heal on each.`,
 		Flags().BoolVar(&oneWay, "one-way", false, "lose only what the named send: they still hear the other servers")
 	add("heal", "End the partition", cobra.NoArgs)
 	add("rogue SERVER BEHAVIOUR", `Tell a server in --rogues to misbehave, or to be "honest" again`, cobra.ExactArgs(2))
-	add("clock SERVER --ahead TIME", "Give a server in --rogues a wrong time of day, which outlasts its restarts", cobra.ExactArgs(1)).
+	add("clock SERVER --ahead TIME", "Give a server or councillor in --rogues a wrong time of day, which outlasts its restarts", cobra.ExactArgs(1)).
 		Flags().DurationVar(&ahead, "ahead", 0, "how far it is ahead, like 200ms or -1h; 0 puts it right")
 	return cmd
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"slices"
 	"text/tabwriter"
 
@@ -11,6 +12,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/council"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
@@ -74,6 +76,27 @@ func rogueGatewayCommand() *cobra.Command {
 		}
 		return g.Run(ctx)
 	})
+}
+
+// rogueCouncilCommand is what the lab runs in place of `ledgerwatch council`.
+func rogueCouncilCommand() *cobra.Command {
+	cfg := council.Config{Logger: logger()}
+	var charterFile, orders string
+	cmd := &cobra.Command{Use: lab.RogueCouncilCommand, Hidden: true, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
+		text, err := os.ReadFile(charterFile)
+		if err != nil {
+			return err
+		}
+		if cfg.Charter, err = charter.Parse(text); err != nil {
+			return err
+		}
+		cfg.Wall = rogue.WallClock(cmd.Context(), orders, cfg.Logger)
+		return council.Run(cmd.Context(), cfg)
+	}}
+	for name, value := range map[string]*string{"charter": &charterFile, "orders": &orders, "data": &cfg.Dir, "listen": &cfg.Listen, "routes": &cfg.Routes} {
+		cmd.Flags().StringVar(value, name, "", "")
+	}
+	return cmd
 }
 
 // impostor returns a hidden command that takes a member's flags, some others, and --orders.

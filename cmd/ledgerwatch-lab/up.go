@@ -92,7 +92,7 @@ For several machines, see "prepare".`,
 	cmd.Flags().AddFlagSet(unionFlags(&cfg))
 	hostsFlag(cmd.Flags(), &cfg.Terms)
 	cmd.Flags().StringVar(&cfg.Host, "host", "", "which of the hosts this is (default this machine's name)")
-	cmd.Flags().StringSliceVar(&cfg.Rogues, "rogues", nil, "servers and gateways that can be told to misbehave, or be given a wrong clock")
+	cmd.Flags().StringSliceVar(&cfg.Rogues, "rogues", nil, "servers and gateways that can be told to misbehave, or be given a wrong clock, as councillors can too")
 	return cmd
 }
 

@@ -172,6 +172,7 @@ func (s scrape) server(v *ServerStatus) {
 	}
 	s.gauge("server_leads", "Shards that the server leads.", float64(v.Leads), of()...)
 	s.gauge("server_filling", "Shards for which the server is fetching what it lacks.", float64(v.Filling), of()...)
+	s.gauge("server_no_time_seconds", "For how long the server has lacked the union's time, and so has taken no writes.", v.NoTime, of()...)
 	s.gauge("server_audit_lag_seconds", "The age of the oldest entry that the server has yet to replay.", v.AuditLag, of()...)
 	s.gauge("server_log_bytes", "The size of the server's ledgers.", float64(v.LogBytes), of()...)
 	if v.DiskSize > 0 {

@@ -734,6 +734,7 @@ components:
         filling: {type: integer, description: "Shards for which it is fetching records, ledger or old versions."}
         starting: {type: boolean, description: It waits for the councillors to say whether its disk is old.}
         audit_lag_s: {type: number, description: The age of the oldest entry that it has yet to replay.}
+        no_time_s: {type: number, description: "For how long it has lacked the union's time, and so has taken no writes. Under 3 s counts as 0."}
         served: {type: integer, description: Operations since it started.}
         ops_s: {type: number}
         cpu_s: {type: number}

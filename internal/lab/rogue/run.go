@@ -43,6 +43,12 @@ func Corrupt(ctx context.Context, c *charter.Charter, key *keys.Private, file st
 	}
 }
 
+// WallClock returns a clock that obeys the [orders] in a file.
+func WallClock(ctx context.Context, file string, logger *slog.Logger) func() time.Time {
+	given := follow(ctx, file, logger)
+	return func() time.Time { return time.Now().Add(time.Duration(given.ahead.Load())) }
+}
+
 // orders are a file with the name of a behaviour, and beside it one that ends in ".clock" and says how far ahead the clock is.
 // When a behaviour strikes, the time (RFC 3339), a space and its name are appended as a line to one that ends in ".struck".
 // That is for the lab alone: no member reads it.

@@ -60,9 +60,8 @@ func TestRevisionsKeepTheirOrderOnceMostClocksAreSetBack(t *testing.T) {
 	})
 }
 
-// W2940. Pings take longer to one leader than a write does.
+// W2940. One leader takes the time to be earlier, by more than a write takes.
 func TestRevisionsKeepTheirOrderThoughALeaderHearsAllClocksLate(t *testing.T) {
-	knownbug.Open(t, "W2940", "before the last one's")
 	play(t, sim.Setting{Shards: 2}, func(s *scene) {
 		s.Mislead(s.Charter().Home(1)[0], 50*time.Millisecond)
 		s.Wait(2 * second)

@@ -196,15 +196,25 @@ func (w *world) delayFrames(m *machine, d time.Duration) {
 
 func (w *world) skewClock(m *machine, d time.Duration) {
 	off := pick(w, w.spread(4*time.Second, 6), w.upTo(3*time.Hour))
-	m.skew = pick(w, off, -off)
+	w.setClock(m, pick(w, off, -off))
 	w.logf("the clock of %v is off by %v", m, m.skew)
-	w.after(d, func() { m.skew = 0 })
+	w.after(d, func() { w.setClock(m, 0) })
+}
+
+// setClock sets a server's firm's councillor's too, since only councillors' clocks steer the union's time.
+func (w *world) setClock(m *machine, ahead time.Duration) {
+	m.skew = ahead
+	for _, c := range w.councillors {
+		if c.Firm == m.Firm && m.Role == charter.Server {
+			c.skew = ahead
+		}
+	}
 }
 
 // hitCouncil strikes any number of councillors, so the rest are often no quorum.
 func (w *world) hitCouncil(_ *machine, d time.Duration) {
 	for range 1 + w.rand.IntN(w.firms) {
-		pick(w, w.crash, w.pause, w.isolate)(pick(w, w.councillors...), d)
+		pick(w, w.crash, w.pause, w.isolate, w.skewClock)(pick(w, w.councillors...), d)
 	}
 }
 

@@ -199,8 +199,8 @@ func (s *Stage) SpendDisk(id charter.ID, d time.Duration) {
 	s.w.machines[id].spentUntil = s.w.now + d
 }
 
-// SetClock puts a machine's wall clock so far ahead of the true time.
-func (s *Stage) SetClock(id charter.ID, ahead time.Duration) { s.w.machines[id].skew = ahead }
+// SetClock puts a machine's wall clock so far ahead of the true time. A server's is also its firm's councillor's.
+func (s *Stage) SetClock(id charter.ID, ahead time.Duration) { s.w.setClock(s.w.machines[id], ahead) }
 
 // Mislead has a server take the union's time to be so far behind, as only a faulty one can.
 func (s *Stage) Mislead(id charter.ID, behind time.Duration) { s.w.machines[id].misledBy = behind }
