@@ -49,6 +49,13 @@ groups:
           summary: "The audit is {{ $value | humanizeDuration }} behind, so a lie would be caught late."
           action: Find the server in ledgerwatch_server_audit_lag_seconds, and look at its processor and disk.
 
+      - alert: LedgerwatchServerHasNoTime
+        expr: max by (server, firm) (ledgerwatch_server_no_time_seconds) > 30
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} of {{ $labels.firm }} lacks the union's time, and so takes no writes."
+          action: Run `ledgerwatch status`, which names the councillors that it does not hear. Start or reconnect them.
+
       - alert: LedgerwatchCouncilHasNoQuorum
         expr: max(ledgerwatch_council_voting - ledgerwatch_council_quorum) < 0
         for: 1m

@@ -40,6 +40,16 @@ tests:
           - {labels: '{alertname="LedgerwatchServerSuspected", server="s2"}', value: 1}
           - {labels: '{alertname="LedgerwatchServerUnreachable", server="s3"}', value: 1}
 
+  - name: a server without time
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ledgerwatch"}', values: 1x10}
+      - {series: 'ledgerwatch_server_no_time_seconds{server="s1", firm="f1"}', values: 0 5 65 0}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m}
+      - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="LedgerwatchServerHasNoTime", server="s1"}', value: 1}]}
+      - {expr: *firing, eval_time: 3m}
+
   - name: audit lag
     interval: 1m
     input_series:

@@ -32,11 +32,14 @@ type Config struct {
 	Listen, Routes string
 	// Logger is optional.
 	Logger *slog.Logger
+	// Wall, if set, takes the place of the wall clock. Only the lab sets it.
+	Wall func() time.Time
 }
 
 // A process is a running councillor, and its node's host.
 type process struct {
 	began   time.Time
+	wall    func() time.Time // or nil
 	logger  *slog.Logger
 	checker *charter.Checker
 	net     *transport.Transport
@@ -57,7 +60,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if err := transport.CheckFiles(cfg.Charter); err != nil {
 		return err
 	}
-	p := &process{began: time.Now(), logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), checker: charter.NewChecker(cfg.Charter)}
+	p := &process{began: time.Now(), wall: cfg.Wall, logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), checker: charter.NewChecker(cfg.Charter)}
 	key, table, err := openFolder(cfg.Dir, p.logger)
 	if err != nil {
 		return err
@@ -186,4 +189,10 @@ func (p *process) Send(to transport.Peer, f frame.Frame) {
 }
 
 func (p *process) Now() time.Duration { return time.Since(p.began) }
-func (p *process) Wall() time.Time    { return time.Now() }
+
+func (p *process) Wall() time.Time {
+	if p.wall != nil {
+		return p.wall()
+	}
+	return time.Now()
+}

@@ -230,18 +230,3 @@ func TestAServerStuttersForAsLongAsItIsTheLatest(t *testing.T) {
 		}
 	}
 }
-
-// W1202.
-func TestALatePingDoesNotSetAClockBack(t *testing.T) {
-	ps := policy.Peers{FirmOf: firmOf}
-	p, now := ps.Watch(1, 0), time.Minute
-	for _, c := range []struct{ behind, least, most time.Duration }{
-		{0, 0, 0}, {40 * time.Millisecond, 0, time.Millisecond}, {time.Second, 901 * time.Millisecond, time.Second},
-	} {
-		now += policy.PingEvery
-		p.Pinged(now, chain.Incarnation{}, false)
-		if got := now - time.Duration(p.Clock(now)); got < c.least || got > c.most {
-			t.Errorf("a ping that is %v behind puts the clock %v behind", c.behind, got)
-		}
-	}
-}

@@ -181,16 +181,9 @@ func TestAReadFollowsAPutThoughPingsAreVeryLate(t *testing.T) {
 	readAfterPuts(t, 150*time.Millisecond)
 }
 
-func readAfterPuts(t *testing.T, pingsWait time.Duration) {
+func readAfterPuts(t *testing.T, behind time.Duration) {
 	playPayments(t, func(s *scene) {
-		s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
-			if ping, ok := f.(*frame.Ping); ok && to == twoShards.Home(1)[0] {
-				late := *ping
-				late.Clock -= reference.Time(pingsWait)
-				return &late
-			}
-			return f
-		})
+		s.Mislead(twoShards.Home(1)[0], behind)
 		read := session.Txn{Then: []session.Action{{Kind: reference.Get, Key: []byte(referencetest.Key(twoShards, 1, "first"))}}}
 		for range 10 {
 			s.Wait(second / 10)
