@@ -8,7 +8,6 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/policy"
-	"quayside.example/ledgerwatch/reference"
 )
 
 func lineup(leader, a, b int) policy.Lineup {
