@@ -36,7 +36,7 @@ const (
 	span   = reference.Time(Span)
 )
 
-// Limit is above every time in a reply, by about a century. No sum of such a time and a timer's reading overflows.
+// Limit is above every time in a reply, and far above [reference.EndOfTime]. No sum of such a time and a timer's reading overflows.
 const Limit reference.Time = 1 << 62
 
 // A Round numbers one reader's polls, from 1.

@@ -20,6 +20,15 @@ func listOf(c *charter.Charter) list {
 	return list{c.Version(), c.Councillors()}
 }
 
+// listsOf returns a charter's lists, oldest first, from the last that takes over from no other.
+func listsOf(c *charter.Charter) []list {
+	l := listOf(c)
+	if l.version == c.Founding().Version() || c.At(l.version-1).Rules() < charter.FifthRules {
+		return []list{l}
+	}
+	return append(listsOf(c.At(l.version-1)), l)
+}
+
 // quorum is so many that any two such sets share two councillors: five of eight.
 func (l list) quorum() int { return (len(l.members)+1)/2 + 1 }
 

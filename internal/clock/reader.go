@@ -74,7 +74,7 @@ func (r *Reader) Demand() Round {
 // Hear takes a councillor's reply. The timer must have been read after it came.
 func (r *Reader) Hear(now time.Duration, from charter.ID, reply Reply) {
 	i := slices.Index(r.list.members, from)
-	if i < 0 || !r.asked.covers(reply.Ask) || reply.State != Serving || reply.List != r.list.version {
+	if i < 0 || !r.asked.covers(reply.Ask) || !reply.serves(r.list) {
 		return
 	}
 	r.bounds[i].add(sample{reply, now})

@@ -21,6 +21,7 @@ const (
 	keyFile     = "councillor.key"
 	tableFolder = "table"
 	logFolder   = "log"
+	timeFile    = "time"
 )
 
 // ownerRow holds the public key that was made with the table.
@@ -28,6 +29,9 @@ var ownerRow = []byte("K")
 
 // logRow says that the log's folder has been made.
 var logRow = []byte("L")
+
+// timeRow says that the time's file has been made.
+var timeRow = []byte("N")
 
 // Init makes a councillor's key in a new or empty data folder, and returns the public key.
 // If the folder is a councillor's already, it only returns that one's key.

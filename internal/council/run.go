@@ -1,5 +1,5 @@
 // Package council runs one firm's councillor. The council orders two things: the charter's amendments,
-// and each shard's next epoch. It is not on the path of any call.
+// and each shard's next epoch. Its councillors also keep the union's time.
 //
 // Package councillor has the rules, and package comet the agreement on their input. This one gives
 // them a data folder, a clock and the network.
@@ -20,6 +20,7 @@ import (
 	"quayside.example/ledgerwatch/internal/council/councillor"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/tuning"
 )
 
 // Config says how to run a councillor.
@@ -36,12 +37,13 @@ type Config struct {
 
 // A process is a running councillor, and its node's host.
 type process struct {
-	began   time.Time
+	timer   func() time.Duration
 	logger  *slog.Logger
 	checker *charter.Checker
 	net     *transport.Transport
 	log     *comet.Log
 	gates   gates
+	time    *timeService
 
 	proposedAt atomic.Int64 // a time.Duration: when a server's proposals last came
 
@@ -57,7 +59,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if err := transport.CheckFiles(cfg.Charter); err != nil {
 		return err
 	}
-	p := &process{began: time.Now(), logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), checker: charter.NewChecker(cfg.Charter)}
+	p := &process{timer: tuning.StartTimer(), logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), checker: charter.NewChecker(cfg.Charter)}
 	key, table, err := openFolder(cfg.Dir, p.logger)
 	if err != nil {
 		return err
@@ -71,7 +73,14 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if err != nil {
 		return err
 	}
+	self := p.checker.Charter().Owner(key)
+	p.time, err = openTime(filepath.Join(cfg.Dir, timeFile), table, councillor.TimeSetup{Host: p, Checker: p.checker, Self: self.ID, Logger: p.logger})
+	if err != nil {
+		return err
+	}
 	p.locked(func() {
+		p.time.mu.Lock() // neither part may answer before net is set
+		defer p.time.mu.Unlock()
 		p.net, err = transport.Open(transport.Config{
 			Charter: p.checker.Charter(), Amended: p.checker.Charter, Key: key, Listen: cfg.Listen, Routes: cfg.Routes,
 			PutOut: p.isPutOut, Receive: p.receive, Closed: p.closed, Logger: p.logger,
@@ -81,18 +90,20 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	defer p.net.Close()
-	p.logger.Info("the councillor is listening", "name", p.checker.Charter().Owner(key).Name, "address", p.net.Addr())
+	p.logger.Info("the councillor is listening", "name", self.Name, "address", p.net.Addr())
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ended := make(chan error, 1)
-	go func() {
-		ended <- p.log.Run(ctx)
-		cancel()
-	}()
+	ended := make(chan error, 2)
+	for _, run := range []func(context.Context) error{p.log.Run, p.time.run} {
+		go func() {
+			ended <- run(ctx)
+			cancel()
+		}()
+	}
 	err = p.tick(ctx)
 	cancel()
-	return errors.Join(err, <-ended)
+	return errors.Join(err, <-ended, <-ended)
 }
 
 // tick returns a node's failure one tick late, so that its last words can leave.
@@ -119,6 +130,10 @@ func (p *process) locked(f func()) {
 }
 
 func (p *process) receive(from transport.Peer, _ transport.Lane, b []byte) {
+	if frame.IsTime(b) {
+		p.handle(from, b)
+		return
+	}
 	p.gates.pass(p.checker.Charter().Member(from.Member), func() { p.handle(from, b) })
 }
 
@@ -126,6 +141,8 @@ func (p *process) handle(from transport.Peer, b []byte) {
 	f, err := frame.Decode(p.checker, from.Member, b)
 	if err != nil {
 		p.logger.Debug("a frame is dropped", "from", from.Member, "error", err)
+	} else if frame.IsTime(b) {
+		p.time.handle(from, f)
 	} else if c, ok := f.(*frame.Consensus); ok {
 		p.log.Receive(from.Member, c.Message)
 	} else {
@@ -185,5 +202,5 @@ func (p *process) Send(to transport.Peer, f frame.Frame) {
 	p.net.Send(to, frame.Lane(f), b, tally)
 }
 
-func (p *process) Now() time.Duration { return time.Since(p.began) }
+func (p *process) Now() time.Duration { return p.timer() }
 func (p *process) Wall() time.Time    { return time.Now() }

@@ -11,7 +11,7 @@ import (
 )
 
 func newAdmission() *Loop {
-	return &Loop{admission: admissionQueue{knock: make(chan struct{}, 1), queues: map[charter.Firm]*firmQueue{}}}
+	return &Loop{timer: since(time.Now()), admission: admissionQueue{knock: make(chan struct{}, 1), queues: map[charter.Firm]*firmQueue{}}}
 }
 
 // fill has a firm's batches join its queue until one is turned away.
@@ -64,7 +64,6 @@ func TestALongLineTurnsAwayItsOwnFirmOnly(t *testing.T) {
 func TestFirmsGetEqualTimeWhateverTheirRequestsCost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, costs := newAdmission(), []time.Duration{20 * time.Microsecond, 2 * time.Millisecond}
-		l.start = time.Now()
 		var spent [2]time.Duration
 		for range 500 {
 			fill(l, 0, 1)

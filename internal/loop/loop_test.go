@@ -101,7 +101,7 @@ func TestRequestsAreShedByNameBeforeTheyAreChecked(t *testing.T) {
 func TestFrameThatNeedsANewerCharterIsDroppedWithoutBlame(t *testing.T) {
 	c, _ := chartertest.New(4, 4, 1, 1)
 	var log strings.Builder
-	l := &Loop{Events: make(chan Event, queued), Checker: charter.NewChecker(c), self: c.Member(c.Servers()[0]), start: time.Now(), logger: slog.New(slog.NewTextHandler(&log, nil))}
+	l := &Loop{Events: make(chan Event, queued), Checker: charter.NewChecker(c), self: c.Member(c.Servers()[0]), timer: since(time.Now()), logger: slog.New(slog.NewTextHandler(&log, nil))}
 	from := transport.Peer{Member: c.Servers()[1]}
 	early, _ := frame.Encode(reads(999, 1))
 	for range 2 * placesEach {
@@ -113,4 +113,9 @@ func TestFrameThatNeedsANewerCharterIsDroppedWithoutBlame(t *testing.T) {
 	if l.receive(from, transport.Fast, early[:4]); log.Len() == 0 {
 		t.Error("a malformed frame is not logged")
 	}
+}
+
+// since returns a timer that package synctest can move.
+func since(start time.Time) func() time.Duration {
+	return func() time.Duration { return time.Since(start) }
 }

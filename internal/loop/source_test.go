@@ -15,7 +15,7 @@ import (
 
 func TestAPauseIsNotChargedToTheFirmWhoseFrameWasBeingHandled(t *testing.T) {
 	for _, pause := range []time.Duration{300 * time.Millisecond, time.Second, time.Hour} {
-		s := &source{loop: &Loop{start: time.Now().Add(-pause)}, metered: true, places: make(chan struct{}, 1)}
+		s := &source{loop: &Loop{timer: since(time.Now().Add(-pause))}, metered: true, places: make(chan struct{}, 1)}
 		s.places <- struct{}{}
 		s.leave(0, Event{})
 		if !s.enterNow() {
@@ -51,7 +51,7 @@ func TestOneFirmCannotFillAClientsEvents(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const toHandle = 10 * time.Millisecond
 		c, _ := chartertest.New(4, 120, 1, 1)
-		l := &Loop{Events: make(chan Event, queued), Checker: charter.NewChecker(c), self: c.Member(c.Clients()[0]), start: time.Now(), stop: make(chan struct{})}
+		l := &Loop{Events: make(chan Event, queued), Checker: charter.NewChecker(c), self: c.Member(c.Clients()[0]), timer: since(time.Now()), stop: make(chan struct{})}
 		defer close(l.stop)
 		news, _ := frame.Encode(new(frame.Decisions))
 		honest, rogue := c.Servers()[0], c.Member(c.Servers()[1]).Firm
@@ -90,7 +90,7 @@ func TestHugeFrameIsCountedUntilItHasBeenHandled(t *testing.T) {
 	c, _ := chartertest.New(4, 4, 1, 1)
 	for _, self := range []charter.ID{c.Servers()[0], c.Clients()[0]} {
 		synctest.Test(t, func(t *testing.T) {
-			l := &Loop{Events: make(chan Event, queued), Checker: charter.NewChecker(c), self: c.Member(self), start: time.Now(), stop: make(chan struct{})}
+			l := &Loop{Events: make(chan Event, queued), Checker: charter.NewChecker(c), self: c.Member(self), timer: since(time.Now()), stop: make(chan struct{})}
 			huge, _ := frame.Encode(&frame.Supply{Bytes: make([]byte, hugeFrame)})
 			var received atomic.Int32
 			go func() {

@@ -20,7 +20,7 @@ func TestOneFirmsServersDelayNoBatchAndTakeOnlyTimeThatIsSpareOrTheirs(t *testin
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c, _ := chartertest.New(4, 4, 1, 1)
-				l := &Loop{Events: make(chan Event, queued), Checker: charter.NewChecker(c), self: c.Member(c.Servers()[0]), start: time.Now(), stop: make(chan struct{})}
+				l := &Loop{Events: make(chan Event, queued), Checker: charter.NewChecker(c), self: c.Member(c.Servers()[0]), timer: since(time.Now()), stop: make(chan struct{})}
 				defer close(l.stop)
 				go func() {
 					for round := range uint64(2 * lasts / toHandle) {
@@ -67,7 +67,7 @@ func TestOneFirmsServersDelayNoBatchAndTakeOnlyTimeThatIsSpareOrTheirs(t *testin
 func TestRevokedClientTakesNothingOfItsFirmsShares(t *testing.T) {
 	c, _ := chartertest.New(4, 4, 8, 1)
 	c = chartertest.Amended(c, charter.Change{Kind: charter.RevokeClient, Name: "c1"})
-	l := &Loop{Events: make(chan Event, queued), Checker: charter.NewChecker(c), self: c.Member(c.Servers()[0]), start: time.Now()}
+	l := &Loop{Events: make(chan Event, queued), Checker: charter.NewChecker(c), self: c.Member(c.Servers()[0]), timer: since(time.Now())}
 	revoked, other := c.Named("c1"), c.Named("c5")
 	read, _ := frame.Encode(&frame.Requests{Calls: []frame.Call{{Request: reference.Request{Op: reference.Get, Client: revoked.ID, Key: []byte("k")}}}})
 	l.receive(transport.Peer{Member: revoked.ID}, transport.Fast, read)

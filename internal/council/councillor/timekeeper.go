@@ -1,0 +1,80 @@
+package councillor
+
+import (
+	"log/slog"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/clock"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+)
+
+// TimeSetup is what a timekeeper is made of.
+type TimeSetup struct {
+	Host    Host
+	Checker *charter.Checker // the node's
+	Self    charter.ID
+	Process uint64       // random
+	Saved   clock.Record // the last that was synced
+	// Save begins to sync a record, and does not wait. The owner calls [Timekeeper.Saved] afterwards.
+	Save   func(clock.Record)
+	Logger *slog.Logger
+}
+
+// A Timekeeper is a councillor's part in the union's time. It shares only the checker with the [Node], so that neither
+// agreement nor the table's syncs hold up a poll. Calls of its methods must not overlap.
+type Timekeeper struct {
+	setup  TimeSetup
+	keeper *clock.Keeper
+}
+
+// NewTimekeeper returns a timekeeper that sends nothing before it is first called.
+func NewTimekeeper(s TimeSetup) *Timekeeper {
+	return &Timekeeper{s, clock.NewKeeper(s.Checker.Charter(), s.Self, s.Saved, s.Process, s.Host.Now())}
+}
+
+// Handle answers a poll, or takes a colleague's reply. It ignores other frames.
+func (t *Timekeeper) Handle(from transport.Peer, f frame.Frame) {
+	host := t.setup.Host
+	switch f := f.(type) {
+	case *frame.TimeAsk:
+		host.Send(from, &frame.Time{Reply: t.keeper.Answer(host.Now(), host.Wall(), f.Ask)})
+	case *frame.Time:
+		t.keeper.Hear(host.Now(), from.Member, f.Reply)
+		if t.keeper.State() != clock.Serving {
+			t.step()
+		}
+	}
+}
+
+// Tick does what is due, and returns how soon to call it again.
+func (t *Timekeeper) Tick() time.Duration {
+	t.step()
+	now := t.setup.Host.Now()
+	ask, colleagues := t.keeper.Poll(now)
+	for _, id := range colleagues {
+		t.setup.Host.Send(transport.Peer{Member: id}, &frame.TimeAsk{Ask: ask})
+	}
+	return t.keeper.NextStep(now) - now
+}
+
+// Saved says that the record last given to Save is synced.
+func (t *Timekeeper) Saved() {
+	was := t.keeper.State()
+	t.keeper.Saved()
+	switch is := t.keeper.State(); {
+	case is == clock.Serving && was != is:
+		t.setup.Logger.Info("the councillor keeps the union's time")
+	case is == clock.Left:
+		t.setup.Logger.Info("the councillors have changed, so this one hands over the union's time")
+	}
+	t.step()
+}
+
+func (t *Timekeeper) step() {
+	t.keeper.Follow(t.setup.Checker.Charter())
+	if record := t.keeper.Step(t.setup.Host.Now(), t.setup.Host.Wall()); record != nil {
+		t.setup.Save(*record)
+	}
+}
