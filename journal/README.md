@@ -197,7 +197,6 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-l2413-a-gateway-published-an-early-eviction.md](bug-l2413-a-gateway-published-an-early-eviction.md): a gateway published an eviction that `charter publish` refused.
 - [bug-l2024-a-backup-and-its-lost-key.md](bug-l2024-a-backup-and-its-lost-key.md): a backup was useless without a key that the guide calls optional.
 - [bug-l2021-adopt-dropped-the-tail.md](bug-l2021-adopt-dropped-the-tail.md): `adopt` set acknowledged writes aside where it promised to refuse.
-- [bug-l2009-pause-backdates-writes.md](bug-l2009-pause-backdates-writes.md): an old ping was taken for a slow clock.
 - [bug-l2008-slow-clock-after-an-outage.md](bug-l2008-slow-clock-after-an-outage.md): memos were stamped by a slow clock, and lapsed when it was replaced.
 - [bug-l2004-forgotten-overrules-committed.md](bug-l2004-forgotten-overrules-committed.md): a restored shard said that it had forgotten a payment, which aborted one half.
 - [bug-l2020-a-successor-that-never-served.md](bug-l2020-a-successor-that-never-served.md): a second succession lost acknowledged writes, with every disk intact.
@@ -251,28 +250,14 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h2444-memos-that-never-expire.md](bug-h2444-memos-that-never-expire.md): a leap of the clock now ages memos by a minute.
 - [bug-l2445-a-recover-that-is-dated-early.md](bug-l2445-a-recover-that-is-dated-early.md): whether a vote may be lost went by the drafter's clock.
 - [bug-l2500-repeats-across-the-switch.md](bug-l2500-repeats-across-the-switch.md): a repeat missed the memo of a copy that went by other rules, rights or programs.
-- [the-unions-time.md](the-unions-time.md): what rests on clocks, and why the time runs by timers.
-- [bug-w2940-servers-disagree-on-the-time.md](bug-w2940-servers-disagree-on-the-time.md): a few clocks made the union's time (also H2941, W2942, L2943).
 - [bug-l3000-a-restart-lets-a-shard-leap.md](bug-l3000-a-restart-lets-a-shard-leap.md): one restart handed a shard to three fast clocks.
 - [bug-l3002-half-of-the-clocks-slow.md](bug-l3002-half-of-the-clocks-slow.md): before rules 4, two slow firms of four or five let repeats pay twice.
-- [bug-w3003-time-steps-back.md](bug-w3003-time-steps-back.md): the union's time stepped back when a right clock returned.
 - [bug-a2763-a-proven-claimer-keeps-its-seat.md](bug-a2763-a-proven-claimer-keeps-its-seat.md): an older program cannot read the proof of a false claim (open).
-- [bug-h3040-a-time-that-not-all-members-have.md](bug-h3040-a-time-that-not-all-members-have.md): a restarted member lacked the others' time (also W3041, L3005, H3001).
-- [bug-w3043-h3045-several-wrong-clocks.md](bug-w3043-h3045-several-wrong-clocks.md): with no majority, two wrong clocks reordered writes.
 - [bug-h3180-a-first-transaction-is-late.md](bug-h3180-a-first-transaction-is-late.md): a new union served before it knew the time.
 - [bug-w3181-a-restore-while-revisions-are-ahead.md](bug-w3181-a-restore-while-revisions-are-ahead.md): a `recover` lapses by clocks, and not by revisions.
-- [bug-w3300-first-back-after-an-outage.md](bug-w3300-first-back-after-an-outage.md): a server orders writes only while it is sure of the time (and H3301)
 - [bug-w3400-a-leader-holds-its-clock-back.md](bug-w3400-a-leader-holds-its-clock-back.md): open: a rogue leader puts a payment before an earlier add
-- [bug-w3560-new-servers-take-the-time-back.md](bug-w3560-new-servers-take-the-time-back.md): draining servers hand on the time
-- [bug-w3561-a-restart-among-older-servers.md](bug-w3561-a-restart-among-older-servers.md): an unsure server backdated older leaders
 - [bug-h3562-status-hides-waiting-writes.md](bug-h3562-status-hides-waiting-writes.md): the status warns while writes wait for the time
-- [bug-h3563-writes-wait-out-an-outage-again.md](bug-h3563-writes-wait-out-an-outage-again.md): idle survivors claimed a time that they had not used
 - [bug-w3564-a-second-restart-forgets.md](bug-w3564-a-second-restart-forgets.md): the disk must keep the used time
-- [bug-w3565-an-empty-disk-hides-an-outage.md](bug-w3565-an-empty-disk-hides-an-outage.md): open in part: an empty disk has no record of the time
-- [bug-w3566-an-upgrade-beside-three-dead-servers.md](bug-w3566-an-upgrade-beside-three-dead-servers.md): no upgraded server became sure
-- [bug-h3460-a-kept-leap-is-waited-out.md](bug-h3460-a-kept-leap-is-waited-out.md): open: writes wait out a leap that two servers have kept
-- [bug-h3580-an-upgrade-beside-unstarted-servers.md](bug-h3580-an-upgrade-beside-unstarted-servers.md): open: an upgrade needs most timekeepers
-- [bug-w3380-a-leader-that-stayed-up.md](bug-w3380-a-leader-that-stayed-up.md): a leader fell back to the time of its followers' crash
 - [bug-w2621-two-fast-clocks.md](bug-w2621-two-fast-clocks.md): two fast clocks put a shard's writes after later ones.
 - [bug-h2800-forwarded-call-forgotten.md](bug-h2800-forwarded-call-forgotten.md): a follower forgot the call that its leader ignored.
 - [bug-w3367-a-repeat-called-invalid.md](bug-w3367-a-repeat-called-invalid.md): after a restore, the repeat of a transaction that had applied heard "invalid".
@@ -301,7 +286,6 @@ The README lists [those that are open](../README.md#known-issues).
 - [bug-h3545-more-rivals-than-reservations.md](bug-h3545-more-rivals-than-reservations.md): rivals that outnumbered their firm's reservations were refused.
 - [bug-l3601-a-restore-drops-a-hold.md](bug-l3601-a-restore-drops-a-hold.md): a restore dropped the hold on an older series.
 - [bug-w3582-quick-restarts-gain-time.md](bug-w3582-quick-restarts-gain-time.md): quick restarts took the union's time ahead.
-- [bug-h3581-drainers-stay-unsure.md](bug-h3581-drainers-stay-unsure.md): open: a rolling restart of servers that all drain stops writes.
 - [bug-h3602-a-voided-restore-under-earlier-rules.md](bug-h3602-a-voided-restore-under-earlier-rules.md): open: a restore that was voided before rules 4 has guards on versions refused.
 - [bug-l3546-old-snapshots-pass-for-whole.md](bug-l3546-old-snapshots-pass-for-whole.md): open: a guard on a lost version holds in a successor from old snapshots.
 - [deals.md](deals.md): how the simulator and the check from outside judge every kind of transaction.
@@ -589,7 +573,6 @@ The README lists [those that are open](../README.md#known-issues).
 - [failover-under-load.md](failover-under-load.md): statuses, small fetches and a trickle of epochs made a failover feed on itself.
 - [bug-a1200-fork-that-was-set-aside.md](bug-a1200-fork-that-was-set-aside.md): a follower that crashed in the next epoch never showed its side of a fork.
 - [bug-h1201-empty-era-beside-a-ledger.md](bug-h1201-empty-era-beside-a-ledger.md): a stand-in at the head of an empty `recover` never began the era.
-- [bug-w1202-late-pings-set-clocks-back.md](bug-w1202-late-pings-set-clocks-back.md): a late ping acted as a wrong clock.
 - [bug-a1203-answers-that-were-asked-again.md](bug-a1203-answers-that-were-asked-again.md): a member's first answer was dropped unchecked.
 - [bug-h1204-h1205-two-stalls-in-a-sweep.md](bug-h1204-h1205-two-stalls-in-a-sweep.md): gleaning held up a fill, and a sound copy froze after a `recover`.
 - [bug-h1523-a-reserve-that-does-not-consent.md](bug-h1523-a-reserve-that-does-not-consent.md): a spare server with a full disk kept a reserve from being tried.
@@ -1162,3 +1145,20 @@ These describe code that has gone. A bug that one calls open was open at 700a3bc
 - [strays.md](strays.md): the rule behind A3, A4, A6 and A10: what a witness cannot check at once goes on its disk.
 - [writes-across-a-waiver.md](writes-across-a-waiver.md): a client's write from before a waiver ended as unknown if a later one overtook it.
 - [the-middle-clock.md](the-middle-clock.md): why one slow clock no longer backdates writes (K4, W2202).
+- [the-unions-time.md](the-unions-time.md): what rests on clocks, and why the time runs by timers.
+- [bug-w3300-first-back-after-an-outage.md](bug-w3300-first-back-after-an-outage.md): a server orders writes only while it is sure of the time (and H3301)
+- [bug-w3565-an-empty-disk-hides-an-outage.md](bug-w3565-an-empty-disk-hides-an-outage.md): open in part: an empty disk has no record of the time
+- [bug-h3580-an-upgrade-beside-unstarted-servers.md](bug-h3580-an-upgrade-beside-unstarted-servers.md): open: an upgrade needs most timekeepers
+- [bug-h3581-drainers-stay-unsure.md](bug-h3581-drainers-stay-unsure.md): open: a rolling restart of servers that all drain stops writes.
+- [bug-h3563-writes-wait-out-an-outage-again.md](bug-h3563-writes-wait-out-an-outage-again.md): idle survivors claimed a time that they had not used
+- [bug-h3460-a-kept-leap-is-waited-out.md](bug-h3460-a-kept-leap-is-waited-out.md): open: writes wait out a leap that two servers have kept
+- [bug-w3566-an-upgrade-beside-three-dead-servers.md](bug-w3566-an-upgrade-beside-three-dead-servers.md): no upgraded server became sure
+- [bug-w3560-new-servers-take-the-time-back.md](bug-w3560-new-servers-take-the-time-back.md): draining servers hand on the time
+- [bug-w3561-a-restart-among-older-servers.md](bug-w3561-a-restart-among-older-servers.md): an unsure server backdated older leaders
+- [bug-w3380-a-leader-that-stayed-up.md](bug-w3380-a-leader-that-stayed-up.md): a leader fell back to the time of its followers' crash
+- [bug-w2940-servers-disagree-on-the-time.md](bug-w2940-servers-disagree-on-the-time.md): a few clocks made the union's time (also H2941, W2942, L2943).
+- [bug-h3040-a-time-that-not-all-members-have.md](bug-h3040-a-time-that-not-all-members-have.md): a restarted member lacked the others' time (also W3041, L3005, H3001).
+- [bug-w3003-time-steps-back.md](bug-w3003-time-steps-back.md): the union's time stepped back when a right clock returned.
+- [bug-w3043-h3045-several-wrong-clocks.md](bug-w3043-h3045-several-wrong-clocks.md): with no majority, two wrong clocks reordered writes.
+- [bug-w1202-late-pings-set-clocks-back.md](bug-w1202-late-pings-set-clocks-back.md): a late ping acted as a wrong clock.
+- [bug-l2009-pause-backdates-writes.md](bug-l2009-pause-backdates-writes.md): an old ping was taken for a slow clock.

@@ -1,6 +1,6 @@
 # H3040, W3041 and L3005: a time that only some members had
 
-> **Current.** Fixed, and so is H3001.
+> **Superseded** by [servers-by-intervals.md](servers-by-intervals.md): servers no longer keep the time.
 
 **Found by** two independent, model-run tests of [L3000's fix](bug-l3000-a-restart-lets-a-shard-leap.md).
 

@@ -1,6 +1,6 @@
 # H3460: writes wait out a leap that only two servers had seen
 
-> **Current.** Open. The fix to [W3300](bug-w3300-first-back-after-an-outage.md) caused it.
+> **Superseded** by [servers-by-intervals.md](servers-by-intervals.md): servers no longer keep the time.
 
 **Found by** one seed in 3,000 of `TestASureTimeIsNeverBeforeAnAnsweredOne`. It was not tried on real processes.
 

@@ -1,6 +1,6 @@
 # L2009: after a pause, writes were backdated
 
-> **Current.** Fixed.
+> **Superseded** by [servers-by-intervals.md](servers-by-intervals.md): servers no longer keep the time.
 
 **Found by** an independent, model-run test of size and the passing of time.
 

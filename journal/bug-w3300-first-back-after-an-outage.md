@@ -1,6 +1,6 @@
 # W3300 and H3301: servers that were back first served with the time of their crash
 
-> **Current.** W3300, [W3380](bug-w3380-a-leader-that-stayed-up.md) and H3302 are fixed. H3301 is the price. 13fd760d does not pay it, and backdates beside any slow member.
+> **Superseded** by [servers-by-intervals.md](servers-by-intervals.md): servers no longer keep the time.
 
 **Found by** an independent, model-run test of [the union's time](the-unions-time.md).
 
@@ -12,7 +12,7 @@ Under rules 3, after 65 s, they refused every write (H3301). If one had crashed 
 **What failed.** The first fix made writes wait if two firms' clocks showed an outage, and let three make up for ten minutes. Slow clocks [show none](no-fix-arguments.md), and nor do true ones once the time has run ahead.
 Our wrong guess was that some rule about clocks could tell that a time is late enough.
 
-**Fix.** A server orders writes only while it is [*sure*](../internal/policy/suretime.go) that none has been answered with a later time. No wall clock can make it so. Pings say whether the sender is sure, and the latest time that it may have *used*, which outlasts a restart.
+**Fix.** A server orders writes only while it is *sure* that none has been answered with a later time. No wall clock can make it so. Pings say whether the sender is sure, and the latest time that it may have *used*, which outlasts a restart.
 
 1. A write takes three firms. So a server becomes sure once fewer than three have a timekeeper that is unheard or has used a later time, and under a third of all are unheard. A later time is waited out.
 2. It also does on the word of two firms that are sure, or of one if two firms' clocks do not gainsay that.

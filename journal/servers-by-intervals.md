@@ -1,5 +1,7 @@
 # Servers go by the councillors' time
 
+> **Current.**
+
 **The problem.** Servers kept the union's time among themselves, in pings and on their disks. Each mend added a case, and 63a61d31 still had two wrong answers (W2940, W3565) and four stalls (H3301, H3460, H3580, H3581). All came from one cause: a server had to guess what absent servers had given out.
 Now a server only reads an interval from the councillors. The timekeepers, the held receipts, the clocks in pings and the time on disk are deleted.
 

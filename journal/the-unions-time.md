@@ -1,6 +1,6 @@
 # Every shard goes by the union's time
 
-> **Current.** This is the fifth version, and the first that does not read the time off wall clocks.
+> **Superseded** by [servers-by-intervals.md](servers-by-intervals.md): servers no longer keep the time.
 
 ## What rests on clocks
 
