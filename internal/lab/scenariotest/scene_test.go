@@ -199,9 +199,9 @@ func evict(id charter.ID) charter.Change {
 }
 
 func (s *scene) status() session.Status {
-	since := s.Session(alice).Poll()
+	since := s.Session(s.Charter().Named("c1").ID).Poll()
 	s.Wait(second)
-	return s.Session(alice).Status(since)
+	return s.Session(s.Charter().Named("c1").ID).Status(since)
 }
 
 func (s *scene) advice(gone ...charter.ID) []charter.Change {
