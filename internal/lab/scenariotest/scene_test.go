@@ -183,14 +183,14 @@ func hideSeals(from ...charter.ID) sim.Tamper {
 // publish reports whether the council has certified an amendment that the firms have signed.
 func (s *scene) publish(signed []byte) bool {
 	before := s.Charter()
-	s.Session(alice).Publish(signed)
+	s.Session(s.Charter().Named("c1").ID).Publish(signed)
 	return s.Await(2*second, func() bool { return s.Charter() != before })
 }
 
 func (s *scene) amend(changes ...charter.Change) {
 	s.Helper()
 	if signed := chartertest.Propose(s.Charter(), changes...); !s.publish(signed) {
-		s.Fatalf("the council has not taken %v: %v", changes, s.Session(alice).Refusals(signed))
+		s.Fatalf("the council has not taken %v: %v", changes, s.Session(s.Charter().Named("c1").ID).Refusals(signed))
 	}
 }
 

@@ -13,8 +13,8 @@ import (
 )
 
 // L3002, which is the rest of L2008. After a day's outage, the clocks of two firms of four, and the client's, are where they stopped.
-func TestARepeatAppliesOnceThoughHalfOfTheClocksWereSlowUnderEarlierRules(t *testing.T) {
-	playOn(t, sim.Setting{Firms: 4, Shards: 1, Rules: charter.FourthRules - 1}, func(s *wideScene) {
+func TestARepeatAppliesOnceThoughHalfOfTheClocksWereSlow(t *testing.T) {
+	playOn(t, sim.Setting{Firms: 4, Shards: 1, Rules: charter.FifthRules}, func(s *wideScene) {
 		s.isBeyondPromise = true // the oracle judges by the true time
 		client, payee := s.Charter().Clients()[0], []byte("payee")
 		commit := func(name string, action session.Action) (result *session.TxnResult) {
@@ -41,11 +41,7 @@ func TestARepeatAppliesOnceThoughHalfOfTheClocksWereSlowUnderEarlierRules(t *tes
 		s.Start(all...)
 		s.Wait(10 * second)
 		s.Do(client, func(c *session.Session) {
-			c.StartTxn(session.Txn{Then: []session.Action{addOf("payee")}, IdempotencyKey: "once"}, 5*second, func(_ *session.TxnResult, err error) {
-				if err == nil {
-					s.Error("a payment is made while the time is in doubt")
-				}
-			})
+			c.StartTxn(session.Txn{Then: []session.Action{addOf("payee")}, IdempotencyKey: "once"}, 5*second, func(*session.TxnResult, error) {})
 		})
 		s.Wait(6 * second)
 		setRight(all[0], all[1], client)
@@ -165,7 +161,7 @@ func TestARestoreHidesNothingWhileRevisionsAreAhead(t *testing.T) {
 }
 
 // W3300, W3380 and H3301. One shard's servers go down first, and come back first, or its leader stays. They see the same after a short outage
-// as after a longer one with slow clocks, in which others have given out later revisions. So they must refuse writes in both.
+// as after a longer one with slow clocks, in which others have given out later revisions. The councillors tell them, so their writes need not wait.
 func TestServersThatAreBackFirstBackdateNoWrite(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -189,11 +185,13 @@ func TestServersThatAreBackFirstBackdateNoWrite(t *testing.T) {
 					s.SetClock(id, c.outage-c.slow)
 				}
 				s.Start(first...)
-				s.expectWritesToWait(key)
-				if !slices.ContainsFunc(s.status().Servers, func(v session.ServerStatus) bool { return v.NoTime != nil }) { // H3562
-					s.Error("the status does not say that writes wait")
-				}
+				s.Wait(3 * second)
 				s.expect(bob, key, "old")
+				early := s.put(alice, key, "early")
+				if early < earlier {
+					s.Error("the first put's revision is lower by", time.Duration(earlier-early))
+				}
+				earlier = early
 				s.Start(servers...)
 				if later := s.put(alice, key, "later"); later < earlier {
 					s.Error("the later put's revision is lower by", time.Duration(earlier-later))
@@ -238,7 +236,8 @@ func TestThreeServersWithDifferentTimesMakeTransactions(t *testing.T) {
 		s.Wait(30 * second)
 		s.Kill(s.Charter().Servers()...)
 		s.Start(slices.Concat(home[:], s.Charter().Councillors())...)
-		s.expectWritesToWait("k") // H3301
+		s.Wait(3 * second)
+		s.expectPutsInOrder() // H3301
 		s.Start(slices.DeleteFunc(slices.Clone(s.Charter().Servers()), func(id charter.ID) bool {
 			return !slices.ContainsFunc(home[:], func(member charter.ID) bool { return s.Charter().Member(member).Firm == s.Charter().Member(id).Firm })
 		})...)
@@ -254,7 +253,8 @@ func TestThreeServersMakeTransactionsThoughOneHasKeptNoTime(t *testing.T) {
 		s.Start(a, b)
 		s.wipe(c)
 		s.Wait(4 * second)
-		s.expectWritesToWait("k") // H3301
+		s.Wait(3 * second)
+		s.expectPutsInOrder() // H3301
 		s.Start(servers[3:5]...)
 		s.expectATransaction()
 	})
