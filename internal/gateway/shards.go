@@ -112,8 +112,15 @@ func (l *lookout) ailment() string {
 	if l.client.Charter().Member(l.self.ID).Standing != charter.Active {
 		return "an amendment has revoked or replaced this gateway's key"
 	}
-	if serving(l.client.Status()) > 0 || serving(l.client.Refresh(context.Background())) > 0 {
-		return ""
+	status := l.client.Status()
+	if serving(status) == 0 || !status.KnowsTime {
+		status = l.client.Refresh(context.Background())
 	}
-	return "no shard serves this gateway: see `ledgerwatch status`"
+	switch {
+	case serving(status) == 0:
+		return "no shard serves this gateway: see `ledgerwatch status`"
+	case !status.KnowsTime:
+		return "too few councillors tell this gateway the union's time: see `ledgerwatch status`"
+	}
+	return ""
 }

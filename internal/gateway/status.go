@@ -115,6 +115,9 @@ func (l *lookout) status(ctx context.Context) Status {
 	status.Warnings = append(status.Warnings, diskWarnings(polled.Servers)...)
 	status.Warnings = append(status.Warnings, clockWarnings(polled.Servers)...)
 	status.Warnings = append(status.Warnings, timeWarnings(c, polled.Servers)...)
+	if !polled.KnowsTime {
+		status.Warnings = append(status.Warnings, "Too few councillors tell this gateway the union's time, so its writes and listings wait. Start those that are down, and see that it reaches them.")
+	}
 	if ahead := polled.RevisionsAhead.Round(time.Minute); ahead > time.Minute {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("Revisions are %v ahead of the servers' clocks, and cannot go back. Disks keep ledgers and garbage that much longer: see that they have room.", ahead))
 	}

@@ -167,7 +167,7 @@ func (s *Session) isDoubted(id charter.ID, now time.Duration) bool {
 func (r *round) goOn(again []*part) {
 	if r.ask(slices.DeleteFunc(again, func(p *part) bool { return p.isClosed })); len(r.byShard) == 0 {
 		r.leave()
-		r.done()
+		r.s.whenPassed(r.Query.Through, r.deadline, func(err error) { r.resume(err, r.done) })
 	}
 }
 
@@ -293,7 +293,7 @@ func (r *round) compare(p *part, m *frame.Claim, now time.Duration) (agree bool)
 func (r *round) noteSettled(p *part) {
 	a, b := p.agreed[0].Settled, p.agreed[1].Settled
 	settled := max(r.Query.Through, min(a, b))
-	reached := max(settled, min(max(a, b), uint64(reference.TimeOf(r.s.host.Wall()))))
+	reached := max(settled, min(max(a, b), uint64(r.s.earliest())))
 	if h := &r.s.shards[p.Shard]; r.s.settlesApart(r.Query.Spans) {
 		r.reached = min(cmp.Or(r.reached, reached), reached)
 	} else {

@@ -93,7 +93,10 @@ func (r *reading) fail(err error) {
 }
 
 func (r *reading) giveUp() {
-	err := fmt.Errorf("%w: not all shards gave their clocks in time; see `ledgerwatch status`", ErrRefused)
+	err := ErrNoTime
+	if r.s.knowsTime() {
+		err = fmt.Errorf("%w: its revision was not reached in time; see `ledgerwatch status`", ErrRefused)
+	}
 	if r.round != nil {
 		p := r.round.parts[slices.IndexFunc(r.round.parts, (*part).isOpen)]
 		err = failure(ErrRefused, &r.s.shards[p.Shard], "two of its members did not sign for that revision in time; see `ledgerwatch status`")
@@ -123,34 +126,23 @@ func (s *Session) readClock(shard charter.Shard, timeout time.Duration, done fun
 		key := fmt.Append(nil, s.keysTried)
 		s.shards[s.charter().ShardOf(key)].anyKey = key
 	}
-	s.Start(Op{Kind: reference.GetClock, Key: s.shards[shard].anyKey}, timeout, done)
+	s.start(Op{Kind: reference.GetClock, Key: s.shards[shard].anyKey}, timeout, done)
 }
 
-// fresh gives a revision that is above all that anyone has seen of some shards: the highest of their clocks.
-//
-// A transaction that is still undecided in one shard may have been seen in another, at a higher revision than the first one's
-// clock. So unless all shards are asked, each is asked again until what was pending there at first is decided,
-// if that may write in some spans. No spans stand for all keys.
-func (r *reading) fresh(shards []charter.Shard, spans reference.Spans, then func(revision uint64)) {
-	s, highest, left := r.s, uint64(0), len(shards)
+// fresh gives a revision that is no lower than any that was answered before the reading began.
+func (r *reading) fresh(then func(revision uint64)) {
 	r.waits = true
-	var ask func(shard charter.Shard, first uint64)
-	ask = func(shard charter.Shard, first uint64) {
-		s.readClock(shard, r.deadline-s.host.Now(), func(result *Result, err error) {
-			switch {
-			case err != nil || r.hasEnded():
-				r.fail(err)
-			case len(shards) < len(s.shards) && first == 0 && result.settled < result.Index:
-				r.settle([]charter.Shard{shard}, spans, result.Index, func(first uint64) { ask(shard, first) })
-			default:
-				if highest, left = max(highest, result.Index), left-1; left == 0 {
-					then(highest)
-				}
-			}
-		})
-	}
-	for _, shard := range shards {
-		ask(shard, 0)
+	r.s.withFreshTime(r.deadline, func(latest reference.Time, err error) {
+		r.resume(err, func() { then(uint64(latest)) })
+	})
+}
+
+// resume goes on after a wait, unless that has failed or the reading has ended meanwhile.
+func (r *reading) resume(err error, then func()) {
+	if err != nil {
+		r.fail(err)
+	} else if !r.hasEnded() {
+		then()
 	}
 }
 
@@ -175,7 +167,7 @@ func (s *Session) settlesApart(spans reference.Spans) bool {
 func (s *Session) Snapshot(timeout time.Duration, done func(uint64, error)) (cancel func()) {
 	return read(s, timeout, done, func(r *reading, end func(uint64)) error {
 		shards := reference.Prefix(nil).Shards(s.charter())
-		r.fresh(shards, nil, func(revision uint64) { r.settle(shards, nil, revision, end) })
+		r.fresh(func(revision uint64) { r.settle(shards, nil, revision, end) })
 		return nil
 	})
 }
@@ -219,7 +211,7 @@ func (s *Session) Range(want Range, timeout time.Duration, done func(*Listing, e
 			m.begin(reference.Query{Spans: spans, Through: revision}, func() { end(m.listing(want)) })
 		}
 		if want.Revision == 0 {
-			r.fresh(m.shards, spans, list)
+			r.fresh(list)
 		} else {
 			list(want.Revision)
 		}
@@ -240,8 +232,7 @@ type Cursor struct {
 // the shards would give different stretches of time, and most of what they gave would be dropped.
 const strideChanges = MaxLimit * 3 / 4
 
-// Follow gives the cursor at the beginning of a feed. It confirms a revision only once all the feed's shards are settled
-// through it, as the next write of a shard with a slow clock would otherwise fall before it.
+// Follow gives the cursor at the beginning of a feed. A feed may begin in the future, and its first batch tells if it is too old.
 func (s *Session) Follow(f Feed, timeout time.Duration, done func(Cursor, error)) (cancel func()) {
 	f.To = cmp.Or(f.To, reference.EndOfKeys)
 	return read(s, timeout, done, func(r *reading, end func(Cursor)) error {
@@ -254,27 +245,12 @@ func (s *Session) Follow(f Feed, timeout time.Duration, done func(Cursor, error)
 			end(Cursor{Feed: f})
 		}
 		if shards := f.Shards(s.charter()); f.After == 0 {
-			r.fresh(shards, spans, func(revision uint64) { r.settle(shards, spans, revision, confirm) })
+			r.fresh(func(revision uint64) { r.settle(shards, spans, revision, confirm) })
 		} else {
-			r.outwaitClocks(shards, spans, f.After, confirm)
+			confirm(f.After)
 		}
 		return nil
 	})
-}
-
-// outwaitClocks waits until some shards have passed a revision that another has just given, but never fails.
-// A watch may begin in the future, or wait for a shard that is stopped, and its first batch tells if it is too old.
-func (r *reading) outwaitClocks(shards []charter.Shard, spans reference.Spans, revision uint64, then func(revision uint64)) {
-	s := r.s
-	age := reference.TimeOf(s.host.Wall()).Sub(reference.Time(revision))
-	shards = slices.DeleteFunc(slices.Clone(shards), func(shard charter.Shard) bool { return s.shards[shard].settled >= revision })
-	if len(shards) == 0 || age > recentFor {
-		then(revision)
-		return
-	}
-	r.waits, r.deadline = age > -slowestClock, min(r.deadline, s.host.Now()+slowestClock)
-	r.failed = func(error) { then(revision) }
-	r.settle(shards, spans, revision, then)
 }
 
 // Pass moves the cursor past a batch.

@@ -19,7 +19,9 @@ type Status struct {
 	// Voting counts the councillors that can decide. With fewer than Quorum, no member of a shard can be replaced.
 	Voting, Quorum int
 	AuditLag       time.Duration // the worst of the servers'
-	// RevisionsAhead is how far the revisions that the client has lately seen are ahead of most servers' clocks.
+	// KnowsTime says that enough councillors tell this client the union's time. Writes and fresh revisions need that.
+	KnowsTime bool
+	// RevisionsAhead is how far that time is ahead of most servers' clocks.
 	RevisionsAhead time.Duration
 }
 
@@ -115,7 +117,7 @@ func (s *Session) Status(since time.Duration) Status {
 			view.add(id, newReport(p.status))
 		}
 	}
-	status := Status{Quorum: c.Quorum(), Shards: make([]ShardStatus, len(s.shards))}
+	status := Status{KnowsTime: s.knowsTime(), Quorum: c.Quorum(), Shards: make([]ShardStatus, len(s.shards))}
 	for _, id := range c.Councillors() {
 		p, m := s.peer(id), c.Member(id)
 		one := CouncillorStatus{ID: id, Name: m.Name, Firm: c.FirmName(m.Firm), Reachable: reachable(p), Voting: p.voting, Height: p.height}
@@ -147,8 +149,8 @@ func (s *Session) Status(since time.Duration) Status {
 		status.Servers = append(status.Servers, one)
 	}
 	status.countSeats()
-	if usual := status.clock(); !usual.IsZero() && s.txns.clock.isKnown(s.host.Now()) {
-		status.RevisionsAhead = s.txns.clock.best.Wall().Sub(usual)
+	if usual := status.clock(); !usual.IsZero() && status.KnowsTime {
+		status.RevisionsAhead = s.earliest().Wall().Sub(usual)
 	}
 	status.explainRestores(c)
 	return status

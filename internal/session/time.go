@@ -1,0 +1,194 @@
+package session
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/clock"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A session knows the union's time as an interval, from earliest to latest. A write's revision lies above a latest from after it began,
+// and no caller hears of a revision until earliest has passed it. So whatever begins after an answer gets a higher revision.
+
+// noTime says why a session does not know the union's time.
+const noTime = "too few councillors tell the union's time"
+
+// ErrNoTime is the ErrRefused of a call that has waited in vain for the union's time.
+var ErrNoTime = fmt.Errorf("%w: %s; see `ledgerwatch status`", ErrRefused, noTime)
+
+// timeWaits are the calls that wait for the union's time. They are in no shard's queue, so no wait here is taken for overload.
+type timeWaits struct {
+	reader    *clock.Reader
+	floor     reference.Time // a latest from after the newest write began
+	forLatest []timeWait     // by round
+	forPassed []timeWait     // by revision
+}
+
+type timeWait struct {
+	until    uint64 // the first round of polls that counts, or the revision that must pass
+	deadline time.Duration
+	then     func(error)
+}
+
+// clock returns the reader, under the newest charter.
+func (s *Session) clock() *clock.Reader {
+	s.time.reader.Follow(s.charter())
+	return s.time.reader
+}
+
+func (s *Session) earliest() reference.Time { return s.clock().Earliest(s.host.Now()) }
+
+// latest returns a time that no answered revision has passed, if the session knows one.
+func (s *Session) latest() (reference.Time, bool) { return s.clock().Latest(s.host.Now()) }
+
+func (s *Session) knowsTime() bool {
+	_, ok := s.latest()
+	return ok
+}
+
+func (s *Session) addWait(list *[]timeWait, w timeWait) {
+	if s.closed {
+		w.then(ErrClosed)
+		return
+	}
+	i, _ := slices.BinarySearchFunc(*list, w.until, func(other timeWait, until uint64) int { return cmp.Or(cmp.Compare(other.until, until), -1) })
+	*list = slices.Insert(*list, i, w)
+	s.underWay++
+}
+
+// whenTimeIsKnown calls then once there is a latest, or with an error.
+func (s *Session) whenTimeIsKnown(deadline time.Duration, then func(error)) {
+	if s.knowsTime() {
+		then(nil)
+	} else {
+		s.addWait(&s.time.forLatest, timeWait{0, deadline, then})
+	}
+}
+
+// withFreshTime gives a latest from polls that have yet to leave. Earlier ones would give a stale one if this machine's timer has stood still.
+func (s *Session) withFreshTime(deadline time.Duration, then func(reference.Time, error)) {
+	round := s.clock().Demand()
+	s.addWait(&s.time.forLatest, timeWait{uint64(round), deadline, func(err error) {
+		if latest, ok := s.clock().LatestFrom(s.host.Now(), round); ok || err != nil {
+			then(latest, err)
+		} else { // it has only just lapsed
+			s.withFreshTime(deadline, then)
+		}
+	}})
+}
+
+// whenPassed calls then once a revision may be shown, or with an error. Every answer goes through here.
+func (s *Session) whenPassed(revision uint64, deadline time.Duration, then func(error)) {
+	if revision <= uint64(s.earliest()) {
+		then(nil)
+	} else {
+		s.addWait(&s.time.forPassed, timeWait{revision, deadline, then})
+	}
+}
+
+// oncePassed returns a done that holds each result until its revisions may be shown.
+func oncePassed[T interface{ highestRevision() uint64 }](s *Session, timeout time.Duration, mayWrite bool, done func(T, error)) func(T, error) {
+	deadline := s.host.Now() + min(timeout, MaxTimeout)
+	return func(result T, err error) {
+		if err != nil {
+			done(result, err)
+			return
+		}
+		s.whenPassed(result.highestRevision(), max(deadline, s.host.Now()+TickEvery), func(err error) {
+			var none T
+			switch {
+			case err == nil:
+				done(result, nil)
+			case mayWrite:
+				done(none, fmt.Errorf("%w (%s)", ErrUnknown, s.whyNotPassed()))
+			default:
+				done(none, err)
+			}
+		})
+	}
+}
+
+func (r *Result) highestRevision() uint64    { return max(r.Index, r.Revision) }
+func (r *TxnResult) highestRevision() uint64 { return r.Revision }
+
+func (s *Session) whyNotPassed() string {
+	switch {
+	case s.closed:
+		return "the client was closed"
+	case s.knowsTime():
+		return "the union's time has yet to pass the answer's revision; see `ledgerwatch status`"
+	}
+	return noTime + "; see `ledgerwatch status`"
+}
+
+func (s *Session) takeTime(from *peer, f *frame.Time, now time.Duration) {
+	s.clock().Hear(now, from.id, f.Reply)
+	s.releaseWaits()
+}
+
+func (s *Session) releaseWaits() {
+	s.releaseWhile(&s.time.forPassed, func(revision uint64) bool { return revision <= uint64(s.earliest()) })
+	s.releaseWhile(&s.time.forLatest, func(round uint64) bool {
+		_, ok := s.clock().LatestFrom(s.host.Now(), clock.Round(round))
+		return ok
+	})
+}
+
+func (s *Session) releaseWhile(list *[]timeWait, isOver func(until uint64) bool) {
+	for len(*list) > 0 && isOver((*list)[0].until) {
+		then := (*list)[0].then
+		(*list)[0] = timeWait{}
+		*list = (*list)[1:]
+		s.underWay--
+		then(nil)
+	}
+}
+
+// expireWaits fails the waits whose time is over, or all if the session can do no more.
+func (s *Session) expireWaits(now time.Duration) {
+	err := s.exclusion()
+	if s.closed {
+		err = ErrClosed
+	}
+	var over []timeWait
+	for _, list := range [...]*[]timeWait{&s.time.forLatest, &s.time.forPassed} {
+		*list = slices.DeleteFunc(*list, func(w timeWait) bool {
+			isOver := err != nil || now >= w.deadline
+			if isOver {
+				over = append(over, w)
+			}
+			return isOver
+		})
+	}
+	if len(over) > 0 && err == nil && s.knowsTime() {
+		err = fmt.Errorf("%w: %s", ErrRefused, s.whyNotPassed())
+	}
+	s.underWay -= len(over)
+	for _, w := range over {
+		w.then(cmp.Or(err, ErrNoTime))
+	}
+}
+
+// KeepTime gives the answers whose revisions have passed, and polls the councillors if that is due. Flush and Tick do so too.
+func (s *Session) KeepTime() {
+	s.releaseWaits()
+	frame.PollTime(s.clock(), s.host.Now(), s.host.Send)
+}
+
+// UntilTimeIsDue returns how soon a call needs [Session.KeepTime], if any does.
+func (s *Session) UntilTimeIsDue() (wait time.Duration, ok bool) {
+	t := &s.time
+	if len(t.forLatest)+len(t.forPassed) == 0 {
+		return 0, false
+	}
+	now := s.host.Now()
+	wait = max(s.clock().NextPoll(now)-now, 0)
+	if len(t.forPassed) > 0 {
+		wait = min(wait, s.clock().UntilPassed(now, reference.Time(t.forPassed[0].until)))
+	}
+	return wait, true
+}
