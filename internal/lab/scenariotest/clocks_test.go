@@ -35,7 +35,7 @@ func TestOneSlowClockPutsNoWriteBeforeAnEarlierOne(t *testing.T) {
 func TestSTMMissesNoWriteBesideSlowClocks(t *testing.T) {
 	play(t, sim.Setting{Shards: 2}, func(s *scene) {
 		first, written := s.misleadOneShard()
-		firstRead := session.AtPresent(session.Txn{Then: []session.Action{{Kind: reference.Get, Key: []byte(first)}}})
+		firstRead := session.Txn{Then: []session.Action{{Kind: reference.Get, Key: []byte(first)}}}
 		earlier := s.beginTxn(firstRead) // whose round the next must not share
 		s.put(alice, written, "new")
 		read, err := s.beginTxn(firstRead)()

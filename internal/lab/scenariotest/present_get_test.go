@@ -63,7 +63,7 @@ func TestTheFirstReadsOfManySTMsLeaveRoomForAListing(t *testing.T) {
 	listAmongThem := func(r session.Range, timeout time.Duration, done func(*session.Listing, error)) func() {
 		for range 1100 {
 			read := session.Txn{Then: []session.Action{{Kind: reference.Get, Key: []byte("k")}}}
-			s.Session(bob).StartTxn(session.AtPresent(read), timeout, func(*session.TxnResult, error) {})
+			s.Session(bob).StartTxn(read, timeout, func(*session.TxnResult, error) {})
 		}
 		return s.Session(bob).Range(r, timeout, done)
 	}
