@@ -36,7 +36,7 @@ type (
 var (
 	// ErrCompacted says that a revision is older than the values that are kept, or than a shard's last recovery.
 	ErrCompacted = session.ErrCompacted
-	// ErrFutureRev says that a revision is over a second ahead of the servers' clocks.
+	// ErrFutureRev says that a revision is over a second ahead of the union's time.
 	ErrFutureRev = session.ErrFutureRev
 )
 

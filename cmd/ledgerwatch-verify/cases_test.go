@@ -167,6 +167,13 @@ func (s *suite) forks() {
 		}
 		return h
 	}
+	stamped := func(stamp uint64) chain.Head {
+		return evidencetest.NewProcess(s.c, s.Members[0].Server, 1).Sealer.SealAt(stamp, chain.Nonce{}, [][]byte{{1}}).Revealed()[0].Head()
+	}
+	restamped := stamped(1 << 55)
+	restamped.Seal.Stamp++
+	s.add("seals-two-stamps", "guilty", proving.NewSealFork(stamped(1<<55), stamped(1<<55+1)))
+	s.add("seals-stamp-changed", "invalid: signature is wrong", proving.NewSealFork(stamped(1<<55), restamped))
 	s.add("seals-one-number", "guilty", proving.NewSealFork(seal(1, 1), seal(2, 1)))
 	s.add("seals-unlinked", "guilty", proving.NewSealFork(seal(1, 1), seal(2, 2)))
 	s.add("seals-same", "invalid: one chain", proving.NewSealFork(seal(1, 1), seal(1, 1)))

@@ -635,7 +635,7 @@ components:
         op: {type: string, enum: [put, delete, add]}
         writer: {type: string}
         firm: {type: string}
-        time: {type: string, format: date-time, description: By the writer's own clock.}
+        time: {type: string, format: date-time, description: As the writer gave it.}
         value_sha256: {type: string, description: "Of 16 random bytes and then the value, so that it gives no value away."}
         value_bytes: {type: integer}
         value: {type: string, description: "If it was asked for, is still kept, and is UTF-8."}
