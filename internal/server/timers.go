@@ -1,10 +1,6 @@
 package server
 
-import (
-	"time"
-
-	"quayside.example/ledgerwatch/internal/clock"
-)
+import "time"
 
 // TickEvery is how often a [Node] must be ticked.
 const TickEvery = 50 * time.Millisecond
@@ -74,7 +70,7 @@ const (
 	// gatherFor is how long the shards that are settled wait for the others of their ask.
 	gatherFor = 25 * time.Millisecond
 	// A read waits for a revision that is at most farthestAhead of the clock. An ask is forgotten after askFor.
-	farthestAhead, askFor = clock.Span, 3 * time.Second
+	farthestAhead, askFor = time.Second, 3 * time.Second
 	// A firm's asks hold at most about mostAskBytes. Each counts for askBytes, and each of its parts for partBytes, besides their keys.
 	mostAskBytes, askBytes, partBytes = 4 << 20, 2 << 10, 256
 	// Watchers share claims of up to about mostSharedBytes, for at most sharedFor. That is less than a watch's step.
