@@ -139,6 +139,9 @@ func (c *Charter) succeed(s *Succession) error {
 		return fmt.Errorf("it has %d new councillors, and a successor's council needs %d: replace them with rotate-key", len(fresh), c.Quorum())
 	}
 	c.union, c.founded, c.succession = c.hash, c.Version(), s.clone()
+	if at.After(c.start) {
+		c.start = at
+	}
 	c.recoveries = make(map[Shard]*Recovery, c.shards)
 	for i, base := range s.Bases {
 		r := &Recovery{Era: c.founded, Shard: Shard(i), Time: at, Seats: c.Home(Shard(i))}

@@ -55,6 +55,7 @@ type terms struct {
 	shards, scatter int
 	limits          Limits
 	rules           int
+	start           time.Time // see [Charter.StartOfTime]
 	access          access
 }
 

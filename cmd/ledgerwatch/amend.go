@@ -35,7 +35,8 @@ from the newest charter: "charter fetch".
   rotate-firm-key NAME PUBLIC_KEY the firm signs this with its old key
   set-term TERM VALUE             retention, patience, absence, history, history-window, lease: a time;
                                   quota-mib: what a firm may keep on a shard, or 0;
-                                  rules: a later version, once every server knows it
+                                  rules: a later version, once every server knows it;
+                                  start: a moment to which the union's time jumps, for good
   set-access RULES                replace all rules; see "charter set-access --help"
   recover SHARD/EPOCH/SURVIVOR... [--evict SERVERS]
                                   end epochs that have lost two members, within the hour;

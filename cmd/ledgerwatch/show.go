@@ -128,6 +128,9 @@ func describeChanges(c *charter.Charter, a *charter.Amendment) string {
 			fmt.Fprintf(&b, "  Give firm %s the new key %s.\n", ch.Name, ch.Key)
 		case charter.SetTerm:
 			fmt.Fprintf(&b, "  Set %s to %s.\n", ch.Name, ch.Term)
+			if ch.Name == "start" {
+				b.WriteString("  If the union's time is earlier it jumps there, and never goes back.\n")
+			}
 			if ch.Name == "history" {
 				fmt.Fprintf(&b, "  It was %v. A shorter time deletes older versions for good.\n", charter.Duration(c.Limits().History))
 			}

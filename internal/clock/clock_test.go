@@ -263,3 +263,32 @@ func TestADamagedRecordIsRefused(t *testing.T) {
 		b[i]--
 	}
 }
+
+func startAt(t time.Time) charter.Change {
+	return charter.Change{Kind: charter.SetTerm, Name: "start", Term: t.Format(time.RFC3339)}
+}
+
+func TestNoLatestIsBelowTheChartersStart(t *testing.T) {
+	u := settled(t)
+	u.amend(0, startAt(dawn.Add(day)))
+	u.play(ms)
+	u.awaitTime(clock.Span + 500*ms)
+	if u.passed < reference.TimeOf(dawn.Add(day)) {
+		t.Errorf("there is a latest while the time is only %v ahead", u.ahead())
+	}
+}
+
+func TestANewStartEndsAHandoverThatLacksItsQuorum(t *testing.T) {
+	u := settled(t)
+	var changes []charter.Change
+	for _, k := range u.keepers[:4] {
+		k.kill()
+		changes = append(changes, u.rotation(k.id))
+	}
+	u.amend(0, changes...)
+	if u.play(5 * clock.Span); u.hasTime() {
+		t.Fatal("four of eight have handed over")
+	}
+	u.amend(0, startAt(dawn.Add(u.now)))
+	u.awaitTime(time.Second)
+}

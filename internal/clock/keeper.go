@@ -13,7 +13,8 @@ import (
 // It says nothing that its disk does not bear out: [Keeper.Step] returns each record to save, which has force only from [Keeper.Saved] on.
 type Keeper struct {
 	self    charter.ID
-	version int    // of the charter that it follows
+	version int // of the charter that it follows
+	start   reference.Time
 	lists   []list // oldest first, from one that needs no handover
 
 	record Record
@@ -45,7 +46,7 @@ func NewKeeper(c *charter.Charter, self charter.ID, saved Record, process uint64
 // Follow takes a newer charter.
 func (k *Keeper) Follow(c *charter.Charter) {
 	if c.Version() > k.version {
-		k.version, k.lists = c.Version(), listsOf(c)
+		k.version, k.start, k.lists = c.Version(), reference.TimeOf(c.StartOfTime()), listsOf(c)
 	}
 }
 

@@ -23,7 +23,8 @@ func listOf(c *charter.Charter) list {
 // listsOf returns a charter's lists, oldest first, from the last that takes over from no other.
 func listsOf(c *charter.Charter) []list {
 	l := listOf(c)
-	if l.version == c.Founding().Version() || c.At(l.version-1).Rules() < charter.FifthRules {
+	isRestarted := !c.StartOfTime().Equal(c.At(l.version).StartOfTime()) // as when too few of the list before were left to hand over
+	if l.version == c.Founding().Version() || isRestarted || c.At(l.version-1).Rules() < charter.FifthRules {
 		return []list{l}
 	}
 	return append(listsOf(c.At(l.version-1)), l)

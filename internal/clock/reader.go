@@ -15,6 +15,7 @@ const usualFirms = 16
 type Reader struct {
 	pace    time.Duration
 	version int // of the charter that it follows
+	start   reference.Time
 	list    list
 	bounds  []bounds       // in the list's order
 	passed  reference.Time // an earliest that it has had
@@ -35,7 +36,7 @@ func (r *Reader) Follow(c *charter.Charter) {
 	if c.Version() <= r.version {
 		return
 	}
-	r.version = c.Version()
+	r.version, r.start = c.Version(), reference.TimeOf(c.StartOfTime())
 	if l := listOf(c); r.bounds == nil || l.version != r.list.version {
 		r.list, r.bounds = l, make([]bounds, len(l.members))
 	}
@@ -109,7 +110,8 @@ func (r *Reader) LatestFrom(now time.Duration, from Round) (t reference.Time, ok
 		uppers = append(uppers, r.bounds[i].upper(now, from))
 	}
 	// A wide interval counts for nothing, or a rogue in a bare quorum could name any future.
-	if t, ok = r.list.above(uppers); !ok || t > r.earliest(now)+span {
+	// Nor does one below the start, where revisions may have been answered under earlier rules.
+	if t, ok = r.list.above(uppers); !ok || t < r.start || t > r.earliest(now)+span {
 		return 0, false
 	}
 	return t, true

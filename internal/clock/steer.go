@@ -21,7 +21,7 @@ type course struct {
 	waits     bool
 }
 
-// steer follows what two councillors or a quorum of wall clocks have passed. It waits if it is alone ahead, and otherwise leans to the middle.
+// steer follows the charter's start, and what two councillors or a quorum of wall clocks have passed. It waits if it is alone ahead, and otherwise leans to the middle.
 func (k *Keeper) steer(now time.Duration, wall time.Time) course {
 	l := k.ownList()
 	samples := k.lately(now, wall, l)
@@ -37,7 +37,7 @@ func (k *Keeper) steer(now time.Duration, wall time.Time) course {
 	}
 	slices.Sort(numbers)
 	n, byWalls := k.number(now), l.below(walls)
-	c := course{hasQuorum: true, target: min(max(numbers[len(numbers)-2], byWalls), reference.EndOfTime), lean: leanTo(n, middles, byWalls)}
+	c := course{hasQuorum: true, target: min(max(numbers[len(numbers)-2], byWalls, k.start), reference.EndOfTime), lean: leanTo(n, middles, byWalls)}
 	// One that has stopped anyway waits until the others are close, since leaning would take minutes.
 	c.waits = n > c.target+span/2 || n > c.target+leap && !k.isBound(now)
 	return c
