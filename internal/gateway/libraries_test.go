@@ -61,8 +61,8 @@ func TestAWatchThatCannotBeginEndsNoOther(t *testing.T) {
 	cfg.Timeout = 100 * time.Millisecond
 	g := open(t, cfg)
 	u.Lose(func(_ string, f frame.Frame) bool {
-		asks, ok := f.(*frame.Requests)
-		return ok && asks.Calls[0].Request.Op == reference.GetClock
+		_, isLost := f.(*frame.ClaimsAsk)
+		return isLost
 	})
 	var s rawWatches
 	eventually(t, "a watch is refused, and its stream stays", func() bool { // which takes a look at the shards
@@ -242,21 +242,17 @@ func TestNothingComesBetweenTheFragmentsOfAResponse(t *testing.T) {
 }
 
 // K4.
-func TestTheFirstReadOfAnSTMAsksEveryShardForItsClock(t *testing.T) {
+func TestTheFirstReadOfAnSTMHasTheWritesOfEveryShard(t *testing.T) {
 	t.Parallel()
 	u, g := serving(t, 2)
 	key := referencetest.Key(u.Charter, 0, "k")
 	door{t, g}.put(key, "v")
-	var isAsked atomic.Bool
-	u.Lose(func(_ string, f frame.Frame) bool {
-		asks, ok := f.(*frame.Requests)
-		if ok && slices.ContainsFunc(asks.Calls, func(c frame.Call) bool { return c.Request.Op == reference.GetClock && c.Shard == 1 }) {
-			isAsked.Store(true)
+	c := dial(t, g, nil)
+	for range 20 {
+		wrote := must(c.Put(t.Context(), referencetest.Key(u.Charter, 1, "other"), "v")).Header.Revision
+		if got := must(c.Txn(t.Context()).Then(etcd.OpGet(key)).Commit()); len(got.Responses[0].GetResponseRange().Kvs) != 1 || got.Header.Revision < wrote {
+			t.Fatalf("after a write at %d in the other shard, it got %v", wrote, got)
 		}
-		return false
-	})
-	if got := must(dial(t, g, nil).Txn(t.Context()).Then(etcd.OpGet(key)).Commit()); len(got.Responses[0].GetResponseRange().Kvs) != 1 || !isAsked.Load() {
-		t.Errorf("it got %v; the other shard was asked for its clock: %t", got, isAsked.Load())
 	}
 }
 
@@ -318,8 +314,7 @@ func TestPythonIsNotToldLateThatAWatchIsCreated(t *testing.T) {
 	door{t, g}.put("k", "v")
 	var isStalled atomic.Bool
 	u.Lose(func(_ string, f frame.Frame) bool {
-		asks, ok := f.(*frame.Requests)
-		isLost := ok && asks.Calls[0].Request.Op == reference.GetClock
+		_, isLost := f.(*frame.ClaimsAsk)
 		isStalled.CompareAndSwap(false, isLost)
 		return isLost
 	})
