@@ -11,12 +11,15 @@ import (
 //
 // While it is doubting, it commits no longer by votes, but only after one that has committed. Once every participant has forgotten or is
 // in doubt it is resigned, and believes no commit that a `recover` may have undone either. It aborts once all have forgotten or are resigned.
+//
+// A decider that has prepared in an earlier era may have lost its decision. So it is in doubt without being told.
 const doubting, resigned = CauseLate, CauseConflict
 
 // MayBeLost reports whether a shard says, in some era, that it has forgotten, and a `recover` may be why. No clock can rule that out.
 func (v *Verdict) MayBeLost(era int) bool { return v.State == Forgotten && era != 0 }
 
-func (v *Verdict) isInDoubt() bool { return v.State == Prepared && v.Cause != CauseNone }
+// IsInDoubt reports whether a shard has prepared, and needs the word of all participants because of a `recover`.
+func (v *Verdict) IsInDoubt() bool { return v.State == Prepared && v.Cause != CauseNone }
 
 // precedesEra reports whether the shard may have voted on a transaction in a part of its ledger that is lost.
 func (m *Machine) precedesEra(t *Txn) bool {
@@ -26,18 +29,17 @@ func (m *Machine) precedesEra(t *Txn) bool {
 
 // countVote is [Tally.Count] for a shard that has prepared. While it is in doubt, it notes those who have forgotten or reached its stage.
 func (m *Machine) countVote(t *turn, from charter.Shard, p *Result) {
-	i, takesPart := slices.BinarySearch(t.shards, from)
-	v := p.Vote
-	if v == nil || v.Txn != t.Txn.ID() || !takesPart || t.IsDecided() {
+	if t.IsDecided() {
 		return
 	}
+	i, v := slices.Index(t.shards, from), p.Vote
 	isLost, newest := v.MayBeLost(p.Era), m.terms.NewestRecovery(from)
 	switch {
-	case m.terms.Rules() < charter.FourthRules, t.State != Prepared, !isLost && !t.isInDoubt():
+	case m.terms.Rules() < charter.FourthRules, t.State != Prepared, !isLost && !t.IsInDoubt():
 		t.Count(t.Txn, t.shards, from, v)
 	case isLost && p.Era > m.header.charter: // it could not yet tell what that shard has said in earlier eras
-	case isLost, v.isInDoubt():
-		if !t.isInDoubt() {
+	case isLost, v.IsInDoubt():
+		if !t.IsInDoubt() {
 			m.enterDoubt(t, doubting)
 		}
 		switch isAsFar := isLost || t.Cause == doubting || v.Cause == resigned; {

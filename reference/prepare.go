@@ -3,6 +3,7 @@ package reference
 import (
 	"bytes"
 	"iter"
+	"slices"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/trie"
@@ -41,6 +42,8 @@ func (m *Machine) prepare(t *turn) Status {
 		h.on.holds = append(h.on.holds, h.hold)
 	}
 	t.proposal, m.header.clock = u.Proposal, Time(u.Proposal)
+	t.preparedIn = m.header.era
+	t.isLikeAWrite = len(t.shards) == 1 && !slices.ContainsFunc(t.stakes, func(k stake) bool { return k.state.Mode == Adding })
 	m.lock(t.stakes, u)
 	t.outcome.Prepared = append(t.outcome.Prepared, Preparation{u.Proposal, t.position})
 	t.State, t.Revision = Prepared, u.Proposal

@@ -156,6 +156,7 @@ func (v *Vote) read(r *wire.Reader) {
 
 // A Tally works out a transaction's outcome from votes, in any order and however often each comes. Shards, coordinators
 // and the verifier all use it. Its state is Unvoted or Prepared until the votes are enough.
+// If the transaction has a decider, votes in favour are never enough: some shard must say that it has committed.
 type Tally struct {
 	Verdict
 	counted [MaxTxnKeys / 8]byte // a bit for each participant that has prepared
@@ -174,7 +175,7 @@ func (y *Tally) Count(t *Txn, shards []charter.Shard, from charter.Shard, v *Vot
 		y.State, y.Revision, y.Else = Committed, max(y.Revision, v.Revision), y.Else || v.Else
 		y.Refusals[0].merge(v.Refusals[0])
 		y.Refusals[1].merge(v.Refusals[1])
-		if !y.mark(i, len(shards)) {
+		if hasAll := y.mark(i, len(shards)); !hasAll || t.HasDecider() && y.Refusal().Fault.Aborts() == CauseNone {
 			y.State = Prepared
 		}
 	}
@@ -186,6 +187,10 @@ func (y *Tally) Count(t *Txn, shards []charter.Shard, from charter.Shard, v *Vot
 // mark notes one of so many participants, and reports whether all have now been noted.
 func (y *Tally) mark(i, participants int) (hasAll bool) {
 	y.counted[i/8] |= 1 << (i % 8)
+	return y.hasMarked(participants)
+}
+
+func (y *Tally) hasMarked(participants int) bool {
 	for j := range participants {
 		if !y.isMarked(j) {
 			return false
@@ -193,6 +198,9 @@ func (y *Tally) mark(i, participants int) (hasAll bool) {
 	}
 	return true
 }
+
+// HasAll reports whether all the participants have prepared, so that their votes can go to the decider.
+func (y *Tally) HasAll(shards []charter.Shard) bool { return y.hasMarked(len(shards)) }
 
 func (y *Tally) isMarked(i int) bool { return y.counted[i/8]>>(i%8)&1 == 1 }
 

@@ -108,10 +108,7 @@ func (w write) leavesFirstTombstone() bool { return w.If && w.Expect == StillAbs
 
 // proposal returns the next number above the clock that equals the shard's own modulo the number of
 // shards. So no two writes of a union have one revision.
-func (m *Machine) proposal() uint64 {
-	shards, next := uint64(m.terms.Shards()), uint64(m.header.clock)+1
-	return next + (uint64(m.shard)+shards-next%shards)%shards
-}
+func (m *Machine) proposal() uint64 { return m.revisionAbove(m.header.clock) }
 
 // isFull reports whether the entry, or time itself, has no room for another write.
 func (m *Machine) isFull() bool { return m.state.cost >= maxCost || m.proposal() >= EndOfTime }

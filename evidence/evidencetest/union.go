@@ -114,6 +114,9 @@ func (u *Union) Sign(client string, t reference.Txn) *reference.Txn {
 	if t.Client, t.Nonce, t.Time = signer.Member, u.draw(), u.Now; t.Deadline == 0 {
 		t.Deadline = u.Now + reference.Time(time.Second)
 	}
+	if t.Birth == 0 && u.Charter.Rules() >= charter.FifthRules {
+		t.Birth = u.Now
+	}
 	reference.SignTxns(signer, []*reference.Txn{must(&t, t.Close())})
 	return &t
 }
@@ -157,11 +160,14 @@ func (u *Union) Ask(t *reference.Txn, s charter.Shard, receipts ...reference.Rec
 	return u.Step(referencetest.Call{Request: t.Ask(u.Charter.Home(s)[0], s, receipts...)})
 }
 
-// Commit prepares a transaction on all its shards, brings each all the votes, and returns what the last then says.
+// Commit prepares a transaction on all its shards, brings each all the votes or the decider's word, and returns what the last then says.
 func (u *Union) Commit(t *reference.Txn) (last Voted) {
 	var receipts []reference.Receipt
 	for _, s := range t.Shards(u.Charter) {
 		receipts = append(receipts, u.Prepare(t, s).Receipt())
+	}
+	if t.HasDecider() {
+		receipts = []reference.Receipt{u.Ask(t, t.Decider(u.Charter), receipts...).Receipt()}
 	}
 	for _, s := range t.Shards(u.Charter) {
 		last = u.Ask(t, s, receipts...)
