@@ -17,8 +17,8 @@ import (
 )
 
 // prepared returns a payment that both its shards have prepared, with their votes.
-func prepared() (*evidencetest.Union, *evidence.TxnReceipt) {
-	c, _ := chartertest.New(4, 4, 1, 2)
+func prepared(edits ...func(*charter.Draft)) (*evidencetest.Union, *evidence.TxnReceipt) {
+	c, _ := chartertest.New(4, 4, 1, 2, edits...)
 	u := evidencetest.NewUnion(c)
 	payer, payee, note := referencetest.Key(c, 0, "payer"), referencetest.Key(c, 1, "payee"), referencetest.Key(c, 1, "note")
 	u.Commit(u.Sign("c1", reference.Txn{Actions: []reference.Action{u.Put(payer, "100"), u.Put(payee, "777777777"), u.Put(note, "old")}}))
@@ -92,5 +92,16 @@ func TestAFalseVoteOrOutcomeIsProven(t *testing.T) {
 				t.Fatalf("of a vouch for %s the verdict is %+v, %v", o.Results[0].Vote.State, verdict, err)
 			}
 		}
+	}
+}
+
+func TestVotesInFavourShowNoCommitIfThereIsADecider(t *testing.T) {
+	u, p := prepared(func(d *charter.Draft) { d.Rules = charter.FifthRules })
+	if _, err := evidence.Judge(u.Charter, evidence.File(u.Charter, p)); err == nil {
+		t.Fatal("it is taken for final, though its decider may yet abort")
+	}
+	p.Votes = append(p.Votes, evidence.TxnVote{Receipt: u.Ask(p.Txn, 0, p.Votes[0].Receipt, p.Votes[1].Receipt).Receipt()})
+	if v, err := evidence.Judge(u.Charter, evidence.File(u.Charter, p)); err != nil || !strings.Contains(v.Text, "FINAL: it was committed") {
+		t.Fatalf("the verdict is %+v, %v", v, err)
 	}
 }

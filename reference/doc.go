@@ -24,7 +24,7 @@
 // Transactions add these. A request whose op is a step has a step in place of its key and write, and what the leader adds in place of a signature.
 //
 //	action     = else op key [value's digest, size: a put] [by floor: an add]
-//	txn        = 'T' client nonce[16] time deadline manner idempotency, list of (key field relation number), list of actions
+//	txn        = 'T' client nonce[16] time deadline manner [birth, deciding key: from rules 5 on] idempotency, list of (key field relation number), list of actions
 //	own        = 'A' client time nonce[16] action             the id is the Merkle root over txn and each action's own
 //	step       = shard (0 | 1 txn signature) prepare, list of the actions that have values, list of (result proof)
 //	added      = crowded, list of amounts
@@ -53,7 +53,7 @@
 //	3 a decision    seq fingerprint[8] decision [the rest of the digest[24]: from rules 4 on]
 //	4 a memo        body[16] (decision | 'T' verdict)
 //	5 the queue     time, and the key of a memo
-//	6 a transaction verdict proposal [who has voted, or else who shares its doubt[16]: if it is prepared]
+//	6 a transaction verdict proposal [who has voted, or else who shares its doubt[16]: if it is prepared [its era then: at the decider]]
 //	7 unfinished    for each transaction that holds locks: proposal deadline body[32] decided locks bytes
 //	8 an account    salt[16] amount, and for each add under way: proposal (revision - proposal) low high floor (decided | 2 ceiling)
 //	9 a waiting add part
@@ -69,6 +69,7 @@
 //
 // # Transactions
 //
-// A [Txn] commits in two phases, and nobody need trust its coordinator: each participant votes (prepare.go), and works out the outcome
-// from the others' receipts, whoever brings them (commit.go). Adds share a key, and become versions in order of revision (adds.go).
+// A [Txn] commits in two phases, and nobody need trust its coordinator: each participant votes (prepare.go), and one of them works out
+// the outcome from all their receipts, whoever brings them (decider.go). Before rules 5 each did so for itself (commit.go).
+// Adds share a key, and become versions in order of revision (adds.go).
 package reference

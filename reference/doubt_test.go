@@ -13,7 +13,7 @@ import (
 // L2445. The `recover` is dated before the payment, and its era opens soon after the deadline, or long after.
 func TestARecoverThatIsDatedEarlyTearsNoPayment(t *testing.T) {
 	for _, later := range []reference.Time{5 * second, hour} {
-		b := newestBank(t)
+		b := bankUnder(t, charter.FourthRules)
 		drafted := b.Now
 		b.Now += 10 * second
 		payment, votes := b.guardedPayment()

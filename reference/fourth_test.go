@@ -20,9 +20,11 @@ func (b bank) sinceFourth(mended, before string) string {
 	return before
 }
 
-func newestBank(t *testing.T) bank {
+func newestBank(t *testing.T) bank { return bankUnder(t, reference.NewestRules) }
+
+func bankUnder(t *testing.T, rules int) bank {
 	b := newBank(t)
-	b.Amend(chartertest.Amended(founded, setRules(reference.NewestRules)))
+	b.Amend(chartertest.Amended(founded, setRules(rules)))
 	return b
 }
 
@@ -61,7 +63,7 @@ func TestARecoveredShardDoesNotAbortWhatAnotherHasCommitted(t *testing.T) {
 
 // L2004. The payer's shard aborts on the word of the payee's, which must then stand by it.
 func TestAShardInDoubtDoesNotCommitByWhatWasLost(t *testing.T) {
-	b := newestBank(t)
+	b := bankUnder(t, charter.FourthRules)
 	payment, votes := b.guardedPayment()
 	lostOutcome := b.Ask(payment, 2, votes...).Receipt()
 	b.recoverEmpty(2)
@@ -176,7 +178,7 @@ func TestWhatABlindClientMayAddDoesNotDependOnTheBalance(t *testing.T) {
 
 // H2300. The payee's shard never begins the era that was signed for it.
 func TestAShardInDoubtBelievesOneWhoseRecoverWasNotUsed(t *testing.T) {
-	b := newestBank(t)
+	b := bankUnder(t, charter.FourthRules)
 	payment, votes := b.guardedPayment()
 	b.Ask(payment, 1, votes...)
 	b.recoverEmpty(2)
@@ -196,7 +198,7 @@ func TestFreedKeysLeaveRoomForOtherTransactions(t *testing.T) {
 		wide = append(wide, reference.Action{Op: reference.Get, Key: []byte(on(0, "line"+strconv.Itoa(i)+"/"))})
 	}
 	for range 300 {
-		if v := b.Prepare(b.txn(wide...), 0); v.Vote.State != reference.Committed {
+		if v := b.Commit(b.txn(wide...)); v.Vote.State != reference.Committed {
 			t.Fatal("a wide transaction is", v.Vote.State)
 		}
 	}

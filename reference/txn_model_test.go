@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
 	"quayside.example/ledgerwatch/internal/proving"
@@ -65,6 +66,7 @@ func (g *tangle) begin(*rapid.T) {
 			t.Actions = append(t.Actions, a)
 		}
 	}
+	t.DecidingKey = among(g, t.Actions...).Key
 	a := &attempt{Txn: g.Sign("c1", t)}
 	g.attempts = append(g.attempts, a)
 	for _, s := range a.Shards(founded)[among(g, 0, 0, 1):] {
@@ -287,7 +289,11 @@ func TestTransactionsAreSerialInOrderOfRevision(t *testing.T) {
 			"put":  func(*rapid.T) { g.put(among(g, txnKeys...), g.data()) },
 			"time": func(*rapid.T) { g.Now += among(g, 1000, second/4, second/4, 11*second) },
 		}
-		for range 3 {
+		switchesBefore := among(g, 0, 1, 2, 3) // so that some transactions are prepared under the first rules, and end under the newest
+		for part := range 3 {
+			if part == switchesBefore {
+				g.Amend(chartertest.Amended(founded, setRules(reference.NewestRules)))
+			}
 			t.Repeat(actions)
 		}
 		g.end()

@@ -353,10 +353,10 @@ func TestAStepThatIsSentAgainSettlesNoKeyThatOthersHold(t *testing.T) {
 		b.Commit(b.txn(b.Put(own, "0")))
 		b.Prepare(b.txn(credit(own, 1), get(elsewhere)), 0)
 		waiting := b.Sign("c1", reference.Txn{If: []reference.Comparison{{Key: []byte(payer), Relation: reference.Greater}}, Actions: []reference.Action{credit(own, 1)}})
-		b.expect(b.Prepare(waiting, 0), "committed")
+		b.expect(b.Commit(waiting), "committed")
 
-		seen := b.payment(10, 0)
-		b.expect(b.Prepare(seen, 1, b.Prepare(seen, 0).Receipt()), "committed")
+		seen := b.Sign("c1", reference.Txn{DecidingKey: []byte(payee), Actions: b.payment(10, 0).Actions})
+		b.expect(b.Ask(seen, 1, b.Prepare(seen, 0).Receipt(), b.Prepare(seen, 1).Receipt()), "committed")
 		b.Ask(waiting, 0)
 		read := b.Step(referencetest.NewClient(founded, "c2", 1).Get(payer)).Result
 		if isSettled := read.Clock >= read.Ahead; isSettled == isMended || read.Ahead == 0 {

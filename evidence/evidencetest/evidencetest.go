@@ -16,6 +16,7 @@ import (
 
 // A Process is a server that seals whatever it is told to.
 type Process struct {
+	Stamp reference.Time // of what it says
 	chain.Process
 	Signer charter.Signer
 	Sealer *sealing.Sealer
@@ -31,7 +32,7 @@ func NewProcess(c *charter.Charter, server charter.ID, incarnation byte) *Proces
 
 // Say puts a statement under the process's next seal, with its nonce.
 func (p *Process) Say(s epoch.Statement) chain.Authenticator {
-	return p.Sealer.Seal(chain.Nonce{1}, [][]byte{s.Append(nil), {0}}).Revealed()[0].Authenticator(0)
+	return p.Sealer.SealAt(uint64(p.Stamp), chain.Nonce{1}, [][]byte{s.Append(nil), {0}}).Revealed()[0].Authenticator(0)
 }
 
 // SignClaim puts a claim under the process's next seal.

@@ -71,6 +71,11 @@ func (u *Union) Run(shard charter.Shard, calls ...referencetest.Call) *reference
 	ledger := referencetest.Ledger{Charter: u.Charter, Shard: shard, Era: s.Era, Head: s.Machine.Point()}
 	e := ledger.Append(u.Now, calls...)
 	o := must(s.Machine.Run(e))
+	if u.Charter.Rules() >= charter.FifthRules {
+		for _, p := range s.Members {
+			p.Stamp = max(p.Stamp, u.Now)
+		}
+	}
 	for _, c := range o.Changes {
 		if c.Sum != nil {
 			u.Values[c.Record.Value] = c.Sum
@@ -78,6 +83,15 @@ func (u *Union) Run(shard charter.Shard, calls ...referencetest.Call) *reference
 	}
 	s.entries[o.Point], s.outcomes[o.Point], s.Outcomes = e, o, append(s.Outcomes, o)
 	return o
+}
+
+// Truncate has a shard lose all but so many of its first entries.
+func (u *Union) Truncate(shard charter.Shard, entries int) {
+	s := u.Shards[shard]
+	s.Machine, s.Outcomes = must(reference.Open(s.Checker, shard, s.State, reference.Checkpoint{}, epoch.Notarize)), s.Outcomes[:entries]
+	for _, o := range s.Outcomes {
+		must(s.Machine.Run(s.entries[o.Point]))
+	}
 }
 
 // Data returns a key's, or "absent".
