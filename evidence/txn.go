@@ -96,7 +96,7 @@ func (p *TxnReceipt) Append(b []byte) []byte {
 func (p *TxnReceipt) Read(r *wire.Reader) {
 	p.Txn = new(reference.Txn)
 	p.Txn.Read(r)
-	p.Votes = wire.ReadList(r, reference.MaxTxnKeys, func(v *TxnVote, r *wire.Reader) {
+	p.Votes = wire.ReadList(r, reference.MaxTxnKeys+1, func(v *TxnVote, r *wire.Reader) { // the decider speaks twice
 		v.Receipt.Read(r)
 		v.Findings.Read(r)
 	})

@@ -26,9 +26,6 @@ type courier struct {
 
 	debtors []charter.ID    // the clients for whose transactions errands have waited long
 	sought  []charter.Shard // see [Server.TakeSought]
-
-	reminders []*errand // these wait for a pace, since most will tell nothing new
-	remindAt  time.Duration
 }
 
 // A lane is the errands to one shard.
@@ -102,7 +99,6 @@ func (c *courier) end(e *errand, r *reply) {
 // TickErrands follows the ticks of the Members.
 func (s *Server) TickErrands() {
 	c, now := &s.courier, s.Now()
-	c.admitReminders(now)
 	c.debtors = nil
 	for _, l := range c.busy {
 		c.takeBackLate(l, now, s.Time().Agreed)
@@ -116,17 +112,6 @@ func (s *Server) TickErrands() {
 		return !l.isBusy
 	})
 	s.dispatch()
-}
-
-func (c *courier) admitReminders(now time.Duration) {
-	for len(c.reminders) > 0 && c.remindAt <= now {
-		e := c.reminders[0]
-		c.reminders[0], c.reminders = nil, c.reminders[1:]
-		if !c.dropIfUnwanted(e) {
-			c.remindAt = max(c.remindAt, now-repeatFirst) + time.Duration(e.size)*reminderCost
-			c.queue(e, now)
-		}
-	}
 }
 
 // takeBackLate queues again the errands that have had no answer in time. They go last, so that one which can never be answered keeps no other back.

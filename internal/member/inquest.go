@@ -7,42 +7,37 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-// An inquest ends a transaction of which a participant may have lost its vote to a `recover`. Another may have committed by that vote.
+// An inquest ends a transaction by the word of all its participants. Either its decider may have lost the outcome to a `recover`,
+// and another may have followed that. Or it was prepared before rules 5, and has no decider.
 //
-// It asks all the participants, and then those that are prepared again. Any outcome ends it. From rules 4 on, two such rounds take
-// them through the stages of doubt, which the shard demands before it aborts. Under earlier rules it would abort on the first word, so that is held
-// back, and one round brings each the others' votes: one that has counted the lost vote then commits, and says so.
+// It asks all the participants, and then twice more those that are prepared. Any outcome ends it. Those two rounds take them through
+// the stages of doubt, which a shard demands before it aborts. With no decider and no doubt, the votes in the last round commit it.
 type inquest struct {
 	*ending
+	isClosed bool
 	awaited  int
 	lost     []reference.Receipt
 	prepared []charter.Shard     // in this round
 	votes    []reference.Receipt // theirs
+	doubts   []reference.Receipt // those of the votes that are in doubt
 }
 
 func (e *ending) openInquest() {
-	union, q := e.m.srv.Checker.Charter(), &inquest{ending: e}
-	e.inquest = q
+	q := &inquest{ending: e}
 	conclude := func() { q.conclude(slices.Concat(q.lost, q.votes)) }
 	exchangeVotes := func() { q.round(q.prepared, fitting(q.votes), conclude) }
-	q.round(e.txn.Shards(union), nil, func() {
-		if union.Rules() < charter.FourthRules {
-			exchangeVotes()
-		} else {
-			q.round(q.prepared, fitting(q.lost), exchangeVotes)
-		}
-	})
+	raiseDoubt := func() { q.round(q.prepared, fitting(slices.Concat(q.lost, q.doubts)), exchangeVotes) }
+	q.round(e.txn.Shards(e.m.srv.Checker.Charter()), nil, raiseDoubt)
 }
 
-func (q *inquest) isOpen() bool { return q.isWanted() && q.inquest == q }
+func (q *inquest) isOpen() bool { return q.isWanted() && !q.isClosed }
 
 // round brings some shards the same receipts, and goes on once all have answered.
 func (q *inquest) round(shards []charter.Shard, receipts []reference.Receipt, then func()) {
-	q.awaited, q.prepared, q.votes = len(shards), nil, nil
-	isWanted := func() bool { return q.isOpen() && !q.m.concernLostVote(q.txn, receipts) } // a further `recover` may have come
+	q.awaited, q.prepared, q.votes, q.doubts = len(shards), nil, nil, nil
 	for _, shard := range shards {
-		q.m.srv.post(q.m.newErrand(q.txn, shard, receipts, isWanted, func(r *reply) {
-			if q.inquest == q {
+		q.m.srv.post(q.m.newErrand(q.txn, shard, receipts, q.isOpen, func(r *reply) {
+			if !q.isClosed {
 				q.take(shard, r)
 			}
 			if q.isOpen() && q.awaited == 0 {
@@ -55,10 +50,13 @@ func (q *inquest) round(shards []charter.Shard, receipts []reference.Receipt, th
 func (q *inquest) take(from charter.Shard, r *reply) {
 	switch q.awaited--; {
 	case r == nil || r.State == reference.Unvoted:
-		q.startOver()
+		q.isClosed = true
+		q.rest()
 	case r.State == reference.Prepared:
 		q.prepared, q.votes = append(q.prepared, from), append(q.votes, r.receipt)
-		q.parts[slices.IndexFunc(q.parts, func(p part) bool { return p.shard == from })].hasPrepared = true
+		if r.IsInDoubt() {
+			q.doubts = append(q.doubts, r.receipt)
+		}
 	case r.MayBeLost(r.era):
 		q.lost = append(q.lost, r.receipt)
 	default:
@@ -67,6 +65,6 @@ func (q *inquest) take(from charter.Shard, r *reply) {
 }
 
 func (q *inquest) conclude(by []reference.Receipt) {
-	q.inquest, q.held = nil, by
-	q.advance()
+	q.isClosed = true
+	q.give(by)
 }

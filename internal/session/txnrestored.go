@@ -37,7 +37,7 @@ func (s *Session) withdrawUnchecked(h *shard) {
 	for c := range h.all {
 		if p := c.step; p != nil && c.request.Step.Prepare && p.isUncheckedOn(h.id) {
 			s.end(c, nil, nil)
-			p.told, s.txns.paused = 0, append(s.txns.paused, p)
+			s.txns.paused = append(s.txns.paused, p)
 		}
 	}
 }
