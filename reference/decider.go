@@ -154,7 +154,10 @@ func (m *Machine) follow(t *turn, words []heard) {
 		raisesDoubt := w.Vote.MayBeLost(w.Era) || w.Vote.IsInDoubt()
 		switch {
 		case raisesDoubt && w.Era > m.header.charter: // it could not yet tell what that shard has said in earlier eras
-		case raisesDoubt, t.IsInDoubt(), w.from == decider && w.Vote.State != Prepared:
+		case raisesDoubt && t.State == Prepared && !t.IsInDoubt():
+			m.enterDoubt(t, doubting)
+			m.countVote(t, w.from, w.Result)
+		case t.IsInDoubt(), w.from == decider && w.Vote.State != Prepared:
 			m.countVote(t, w.from, w.Result)
 		}
 	}

@@ -29,8 +29,12 @@ func bankUnder(t *testing.T, rules int) bank {
 }
 
 // guardedPayment has all three shards prepare a payment that only compares a key of the third, and returns their votes.
-func (b bank) guardedPayment() (t *reference.Txn, votes []reference.Receipt) {
-	t = b.Sign("c1", reference.Txn{If: isAbsent(elsewhere), Actions: b.payment(10, 0).Actions})
+func (b bank) guardedPayment() (*reference.Txn, []reference.Receipt) {
+	return b.guardedPaymentDecidedAt(payer)
+}
+
+func (b bank) guardedPaymentDecidedAt(key string) (t *reference.Txn, votes []reference.Receipt) {
+	t = b.Sign("c1", reference.Txn{DecidingKey: []byte(key), If: isAbsent(elsewhere), Actions: b.payment(10, 0).Actions})
 	for s := range charter.Shard(shards) {
 		votes = append(votes, b.Prepare(t, s).Receipt())
 	}
@@ -48,7 +52,7 @@ func (b bank) recoverEmpty(s charter.Shard) {
 // L2004.
 func TestARecoveredShardDoesNotAbortWhatAnotherHasCommitted(t *testing.T) {
 	underRules(t, func(b bank, _ bool) {
-		payment, votes := b.guardedPayment()
+		payment, votes := b.guardedPaymentDecidedAt(payee)
 		outcome := b.Ask(payment, 1, votes...)
 		b.recoverEmpty(2)
 		lost := b.Ask(payment, 2)
