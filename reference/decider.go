@@ -18,6 +18,9 @@ import (
 // HasDecider reports whether the transaction is of the fifth rules or later.
 func (t *Txn) HasDecider() bool { return t.Birth != 0 }
 
+// EarliestBirth returns the birth that holds nothing up, since no shard prepares a transaction with its deadline sooner in any case.
+func (t *Txn) EarliestBirth() Time { return max(t.Deadline, Time(MaxLife)+1) - Time(MaxLife) }
+
 // Decider returns the shard that decides a transaction which [Txn.HasDecider].
 func (t *Txn) Decider(c *charter.Charter) charter.Shard { return t.shardOf(c, t.DecidingKey) }
 

@@ -34,6 +34,7 @@ func (s *wideScene) signed(t reference.Txn) *reference.Txn {
 	s.left++
 	binary.BigEndian.PutUint64(t.Nonce[:], uint64(s.left))
 	t.Client, t.Deadline = alice, cmp.Or(t.Deadline, reference.TimeOf(s.Wall().Add(second)))
+	t.Birth = t.EarliestBirth()
 	if err := t.Close(); err != nil {
 		s.Fatal(err)
 	}

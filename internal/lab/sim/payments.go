@@ -190,7 +190,7 @@ func (w *world) overhearSteps(f *frame.Requests) {
 	}
 }
 
-// misuse is a rogue coordinator. It signs two bodies with one nonce, with any deadline, and prepares them on any shards, in any
+// misuse is a rogue coordinator. It signs two bodies with one nonce, with any deadline and decider, and prepares them on any shards, in any
 // order and at any time. It brings them the receipts of other steps, and sends other coordinators' steps again, much later.
 func (w *world) misuse() {
 	client, y := pick(w, w.clients...), w.newPayment()
@@ -207,6 +207,7 @@ func (w *world) misuse() {
 				{Op: reference.Put, Key: []byte(y.record)},
 			},
 		}
+		t.Birth, t.DecidingKey = t.EarliestBirth(), pick(w, t.Actions...).Key
 		if t.Actions[2].SetValue(values[2]); t.Close() != nil {
 			panic("the rogue's transaction is malformed")
 		}
