@@ -116,6 +116,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [coordinator.md](coordinator.md): the order in which a transaction takes its shards, and what a payment costs. *Partly superseded.*
 - [payments-rounds.md](payments-rounds.md): a profile of payments, when they take a fourth round, and why the gate opens no faster.
 - [ending-abandoned-transactions.md](ending-abandoned-transactions.md): one participant gathers the votes, and a server bounds its errands.
+- [the-deciding-shard.md](the-deciding-shard.md): why one named shard decides each transaction, and why the others still keep its outcome.
 - [faster-payments.md](faster-payments.md): the roofline of a payment, three rounds or four, and why its p99 is still missed.
 
 **Gateways and clients**

@@ -1,0 +1,48 @@
+# One shard decides each transaction
+
+> **Current.**
+
+## The problem
+
+Under rules 1 to 4 each participant worked out the outcome from the others' votes, and committed at the highest proposal. That had two faults.
+
+- **A wrong order (W3400).** A leader that held its clock back could place a payment below a credit which was answered before a get missed the payment.
+- **Nobody could give up.** A shard that had prepared could not abort, since the others might have committed. So adds were prepared last, and a payment took three or four synced rounds.
+
+One round cannot order adds without clocks or waiting. Let shard A log payment P and then credit C, while B serves a get and then logs P.
+Perhaps P was answered before C began, and perhaps C was answered before the get. The ledgers are the same, and the required orders are opposite.
+
+## Options
+
+|Option|Result|
+|---|---|
+|As before|A median of 56 ms and a p99 of 64, in simulated time. With wrong clocks the model broke real-time order in 2 runs of 1,000|
+|Answer at the last vote|19 ms, but the order broke in 125 runs of 1,000|
+|Prepare everywhere at once, with no decider|A stalled record's shard froze the accounts|
+|Every shard commits above the votes' stamps|One vote can have two receipts with different stamps, so shards would disagree|
+|**One named shard decides, above the stamps**|37 ms, and a p99 of 43. Real servers saved a tenth of their work|
+
+These times are of a trial that sent the new messages under the old rules. They were not measured again on the finished code.
+
+## The rules
+
+The signed body names a key, and that key's shard decides. A key is named, and not a shard, so that shards can later be split. `reference/decider.go` has the rest.
+
+- The decider needs a receipt of its own vote too, as its own leader may be the rogue. A transaction on one shard skips that, unless it shares a key with an unfinished add.
+- It aborts only if a participant will not vote in favour, or its own clock has passed the deadline. Anyone may send a step, so a mere request is no ground.
+- A shard prepares only once its clock has reached the body's birth. The birth does not raise the clock, so a rogue gateway gains nothing by a late one.
+- A body with no decider is never prepared under rules 5. One that was prepared before ends by its votes. Idempotency records stay on the shard of the lowest key, so old keys still stop repeats.
+
+## What failed
+
+**"Only the decider needs reports before it forgets."** That holds while no ledger is lost, and the model, which had no restores beside a decider, passed it.
+But let the decider commit, tell one shard, and be restored from a backup in which it has only prepared. If the shard that heard has forgotten by then, the rest abort, and the payment is torn. Rules 4 prevent that.
+So all participants still keep a commit until all have reported, and a decider that prepared in an earlier era decides nothing alone (`TestADeciderThatLostItsCommitLearnsItFromAnother`).
+
+**Doubt did not spread.** At first the others took a restored decider's doubt for a plain vote, and stayed locked. `TestNoRecoveriesMakeTwoLedgersDisagree` shows that.
+
+## What is left
+
+- Deadlines remain, and still bound a transaction's revision. Records expire by the shard's clock, so a transaction just after a leap can still be "unknown" (H2016).
+  The plan is an *age*: two members sign how long their timers ran, the reference adds the lesser, and forgetting a transaction bars all with no later birth.
+- A stalled decider keeps its transactions' other keys locked, and a rogue can name one on purpose.
