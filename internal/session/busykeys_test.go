@@ -14,7 +14,7 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-// foreign returns another client's transaction, whose steps the test takes itself.
+// foreign returns another client's transaction, whose steps the test takes itself. The shard of its last add decides.
 func (b *bank) foreign(compares []reference.Comparison, adds ...session.Action) *reference.Txn {
 	c := b.union.Charter()
 	t := &reference.Txn{Client: c.Named("c2").ID, Deadline: reference.Time(b.now + time.Second), If: compares}
@@ -22,6 +22,7 @@ func (b *bank) foreign(compares []reference.Comparison, adds ...session.Action) 
 	for _, a := range adds {
 		t.Actions = append(t.Actions, reference.Action{Op: reference.Add, Key: a.Key, By: a.By})
 	}
+	t.Birth, t.DecidingKey = t.EarliestBirth(), adds[len(adds)-1].Key
 	b.must(t.Close())
 	reference.SignTxns(charter.NewSigner(c, chartertest.Key("c2")), []*reference.Txn{t})
 	return t
@@ -36,10 +37,16 @@ func (b *bank) carry(t *reference.Txn, shard charter.Shard, ahead time.Duration,
 	return epoch.Carry(b.shards[shard].epoch, reply.Vouches, reply.Answers[0].Encoded, reply.Answers[0].Path)
 }
 
+// decide prepares a foreign transaction at its decider, brings that shard its own vote with the others', and returns the outcome.
+func (b *bank) decide(t *reference.Txn, ahead time.Duration, votes ...reference.Receipt) reference.Receipt {
+	decider := t.Decider(b.union.Charter())
+	return b.carry(t, decider, ahead, append(votes, b.carry(t, decider, ahead))...)
+}
+
 // pay commits an add to account 0 on shard 1. Shard 0 has prepared it, and learns the outcome when finish is called.
 func (b *bank) pay(by int64, ahead time.Duration) (finish func()) {
 	t := b.foreign(nil, b.add(0, by), b.add(1, -by))
-	outcome := b.carry(t, 1, ahead, b.carry(t, 0, 0))
+	outcome := b.decide(t, ahead, b.carry(t, 0, 0))
 	return func() { b.carry(t, 0, 0, outcome) }
 }
 
@@ -50,14 +57,14 @@ func TestAGetShowsNoPaymentWithoutOneThatWasSeenBeforeItBegan(t *testing.T) {
 	reading := b.start(get(b.key(0, "account")))
 	b.run(100 * time.Millisecond)
 	finishSeen := b.pay(-10, 900*time.Millisecond)
-	b.carry(b.foreign(nil, b.add(0, 7)), 0, 0)
+	b.decide(b.foreign(nil, b.add(0, 7)), 0)
 	finishOldest()
 	b.run(100 * time.Millisecond)
 	last := b.foreign(nil, b.add(0, 0), b.add(2, 0))
 	vote := b.carry(last, 0, 0)
 	finishSeen()
 	b.run(100 * time.Millisecond)
-	b.carry(last, 0, 0, b.carry(last, 2, 0, vote))
+	b.carry(last, 0, 0, b.decide(last, 0, vote))
 	if got := b.wait(reading, nil).Value; string(got) != "97" {
 		t.Errorf("the get gives %s", got)
 	}
