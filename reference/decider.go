@@ -123,8 +123,8 @@ func (m *Machine) conclude(t *turn) {
 		t.Count(t.Txn, t.shards, m.shard, &Vote{Txn: t.Txn.ID(), Verdict: t.Verdict})
 	}
 	for _, w := range words {
-		if v := *w.Vote; v.State == Prepared {
-			v.Revision = max(v.Revision, w.receipt.Stamp(m.underTerms, m.notary))
+		if v, stamp := *w.Vote, w.receipt.Stamp(m.underTerms, m.notary); v.State == Prepared && stamp != 0 {
+			v.Revision = max(v.Revision, stamp)
 			t.Count(t.Txn, t.shards, w.from, &v)
 		}
 	}

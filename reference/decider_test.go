@@ -58,6 +58,15 @@ func TestTheDeciderCommitsAboveEachMiddleStamp(t *testing.T) {
 	}
 }
 
+func TestAVoteWithNoStampDoesNotCount(t *testing.T) {
+	b := newestBank(t)
+	payment, votes := b.guardedPayment()
+	unstamped := b.Ask(payment, 2)
+	b.stamp(2, 1, 0, 0)
+	b.expect(b.Ask(payment, 0, votes[0], votes[1], unstamped.Receipt()), "prepared")
+	b.expect(b.Ask(payment, 0, votes[2]), "committed")
+}
+
 func TestAnAddOnOneShardNeedsAStampOnlyBesideAnother(t *testing.T) {
 	b := newestBank(t)
 	b.expect(b.Prepare(b.txn(credit(payee, 1)), 1), "committed")
