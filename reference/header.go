@@ -1,7 +1,6 @@
 package reference
 
 import (
-	"bytes"
 	"cmp"
 
 	"quayside.example/ledgerwatch/trie"
@@ -53,9 +52,7 @@ func (h *header) append(b []byte) []byte {
 	return wire.AppendUint(b, h.restored)
 }
 
-// read takes only what append would write. Of any other header, a machine that runs on would know more than one that opens the next root.
 func (h *header) read(r *wire.Reader) {
-	whole := r.Rest()
 	h.point.Read(r)
 	h.clock = Time(r.UintBelow(EndOfTime))
 	h.charter, h.charterHash, h.era = int(r.UintBelow(maxCharter)), r.Hash(), int(r.UintBelow(maxCharter))
@@ -71,9 +68,6 @@ func (h *header) read(r *wire.Reader) {
 	}
 	if len(r.Rest()) > 0 {
 		h.restored = r.UintBelow(maxNumber)
-	}
-	if !bytes.Equal(h.append(nil), whole) {
-		r.Fail("a header that no ledger leaves")
 	}
 }
 

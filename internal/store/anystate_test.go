@@ -110,8 +110,16 @@ func trySchemes(after func(past []uint64) *scheme, draw func(name string, least,
 }
 
 // outlastSessions goes on until idle sessions are forgotten. A longer step than an hour would not count.
-func (s *scheme) outlastSessions(filled store.Final) {
-	for hour := range uint64(15 * 24) {
+func (s *scheme) outlastSessions(filled store.Final) { s.passHours(15*24, filled) }
+
+// outlastVersions fetches the old versions, and goes on until they and the idempotency records have expired.
+func (s *scheme) outlastVersions(filled store.Final) {
+	s.giveVersions(filled)
+	s.passHours(30, filled)
+}
+
+func (s *scheme) passHours(hours uint64, filled store.Final) {
+	for hour := range hours {
 		if s.Now += reference.Time(time.Hour); !s.run() {
 			return
 		}
@@ -129,6 +137,8 @@ type scheme struct {
 	unasked  []int               // the transactions whose outcomes are still to be brought
 	foreseen []reference.Change  // all that the true ledger has and will have
 	upheaval func()              // comes before each move, unless it is nil
+
+	aim func(*scheme, []trie.Item) []trie.Item // takes the place of the random edits, unless it is nil
 }
 
 func newScheme(t failer, rules uint16) *scheme {
@@ -254,6 +264,9 @@ func (s *scheme) tryAll() {
 	if s.honest.Diverged() || s.honest.Ran() != s.honest.Head() || s.honest.Records() == nil {
 		return
 	}
+	if err := s.honest.CheckIndex(s.Version); err != nil {
+		s.Fatalf("%v", err)
+	}
 	for _, key := range s.keys {
 		s.tryAnswers(key)
 	}
@@ -298,6 +311,10 @@ func (s *scheme) tryClaims() {
 
 // edit returns the items of a state after some random changes.
 func (s *scheme) edit(items []trie.Item, seeds []uint64) (edited []trie.Item) {
+	if s.aim != nil && len(seeds) > 0 {
+		s.Rand = rand.New(rand.NewPCG(seeds[0], 0))
+		return s.aim(s, items)
+	}
 	state, newest := map[wire.Hash][]byte{}, s.shard.Machine.Newest()
 	var kinds [][]wire.Hash
 	for i, item := range items {

@@ -2,10 +2,8 @@ package store
 
 import (
 	"math"
-	"slices"
 
 	"quayside.example/ledgerwatch/reference"
-	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -219,42 +217,4 @@ func (c *Copy) free(q queue, key []byte, g *garbage) (cost int) {
 	}
 	cost += writeCost + int(g.entries.last-g.entries.after) + len(g.places) + len(g.slots) + len(g.keys)
 	return cost + c.expire(q, g)
-}
-
-// expire takes replaced versions one step on. It deletes their values first, and the rest of them later.
-func (c *Copy) expire(q queue, g *garbage) (cost int) {
-	g.versions = slices.DeleteFunc(g.versions, func(n name) bool {
-		if n.Revision > c.fetchedClock {
-			return false
-		}
-		cost += readCost
-		return c.isStoredRecord(n)
-	})
-	if q != ofValues {
-		for _, n := range g.versions {
-			c.removeVersion(n)
-		}
-		return cost + writeCost*len(g.versions)
-	}
-	links := make([]reference.Link, len(g.versions))
-	for i, n := range g.versions {
-		links[i], c.compacted = n.Link, max(c.compacted, n.Revision) // which only a false state root puts above the list's clock
-	}
-	for i, slot := range c.storedSlots(links) {
-		g.versions[i].slot = slot
-		c.remove(rowValue, slot)
-	}
-	c.compacted = max(c.compacted, uint64(g.clock))
-	c.discard(ofVersions, g)
-	return cost + readCost*len(g.versions)
-}
-
-// isStoredRecord reports whether a version is its key's newest at the stored checkpoint. A fill may have listed it as replaced, by a ledger that was then given up.
-//
-// Attack: the versions under a false state root say that a record was replaced. Once it has expired, a listing lacks its key, and convicts this server.
-func (c *Copy) isStoredRecord(n name) bool {
-	found, err := trie.Lookup(source{c}, c.stored.ref, reference.RecordKey(n.key))
-	c.store.fail(err)
-	record, _ := reference.ParseRecord(found.Value) // the fill has parsed it
-	return record.Revision == n.Revision
 }
