@@ -80,8 +80,8 @@ func TestALieAboutATagIsProvenWhileAnotherShardIsStopped(t *testing.T) {
 	})
 }
 
-// H2015. Under those rules the claim that a reader needs would convict its server.
-func TestATagIsReadWhileAnotherShardIsStopped(t *testing.T) {
+// H2015.
+func TestATagIsReadWhileAnotherShardIsStoppedAndNoServerFails(t *testing.T) {
 	t.Parallel()
 	playOn(t, sim.Setting{Shards: 2}, func(s *wideScene) {
 		s.lockCash()
