@@ -177,7 +177,7 @@ But two signatures of three are not final, and the patches for that never conver
 
 ## Bugs
 
-The README lists [those that are open](../README.md#known-issues).
+The manual lists [those that are open](../docs/known-issues.md).
 
 **Lost data (L)**
 

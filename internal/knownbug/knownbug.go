@@ -1,7 +1,7 @@
 // Package knownbug marks the test of an open bug as expected to fail.
 //
 // Such a test still runs, and fails the suite if its bug no longer shows. The README lists
-// every open bug under "Known issues". To see one fail as any test would:
+// the open losses and wrong answers, and docs/known-issues.md the other bugs. To see one fail as any test would:
 //
 //	LEDGERWATCH_KNOWN_BUGS=fail go test -run TestName ./package
 package knownbug
@@ -35,7 +35,7 @@ func Open(t *testing.T, bug, symptom string) {
 	case err == nil && bytes.Contains(output, []byte("--- SKIP: "+t.Name()+" ")):
 		t.Skipf("the test of known bug %s does not run here:\n%s", bug, output)
 	case err == nil:
-		t.Fatalf("known bug %s no longer shows: if it is fixed, take this mark off, and take it out of the README's known issues", bug)
+		t.Fatalf("known bug %s no longer shows: if it is fixed, take this mark off, and take it out of the known issues", bug)
 	case !bytes.Contains(output, []byte(symptom)):
 		t.Fatalf("the test of known bug %s fails, but not with %q (%v):\n%s", bug, symptom, err, output)
 	}
