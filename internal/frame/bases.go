@@ -5,9 +5,6 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// ProtocolWithBases is the first that has [BaseAsk] and [Base].
-const ProtocolWithBases = 7
-
 // A BaseAsk asks a server how much of a shard's ledger outlasted one of its epochs.
 type BaseAsk struct {
 	Shard charter.Shard

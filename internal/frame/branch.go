@@ -6,9 +6,6 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// ProtocolWithBranch is the first that has [Branch].
-const ProtocolWithBranch = 7
-
 // A Branch is the end of the ledger that a leader had given one follower when their epoch ended, for the other to compare with its own.
 // It is sent until it is [Judged]. Decoding checks that the vouch is genuine.
 type Branch struct {

@@ -7,9 +7,6 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// ProtocolWithDoubts is the first that has [Doubts] and [BorneOut].
-const ProtocolWithDoubts = 7
-
 // MaxDoubts bounds those in one frame.
 const MaxDoubts = 256
 

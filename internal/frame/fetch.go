@@ -27,9 +27,6 @@ const (
 	needsEnd
 )
 
-// ProtocolWithTestimonies is the first that has [NeedTestimonies].
-const ProtocolWithTestimonies = 7
-
 // A Want asks a server for a part of its copy of a shard. Only members and home servers are supplied.
 type Want struct {
 	Shard  charter.Shard

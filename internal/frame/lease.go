@@ -7,7 +7,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A LeaseAsk is how a server renews its lease with a councillor. It is sent only from version 4 of the rules on, which no program before protocol 7 knows.
+// A LeaseAsk is how a server renews its lease with a councillor.
 type LeaseAsk struct {
 	Incarnation chain.Incarnation
 	At          time.Duration // by that process's own timer. A lease runs from then

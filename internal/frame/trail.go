@@ -9,9 +9,6 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// ProtocolWithTrails is the first that has a [Trail] and a [TrailAsk].
-const ProtocolWithTrails = 7
-
 // MaxTrail bounds the digests of a [Trail].
 const MaxTrail = 512
 

@@ -106,7 +106,7 @@ func (f *filler) askForTestimonies(now time.Duration) {
 	if h.asks++; h.asks%charter.Seats == 0 {
 		h.dueAt = now + repeatLast
 	}
-	if from == m.srv.Self.Server || !m.srv.BuildOf.Speaks(from, frame.ProtocolWithTestimonies) {
+	if from == m.srv.Self.Server {
 		return
 	}
 	f.receipts.Testimonies(fetch.Source{Server: from, Urgent: true, Wait: m.srv.Peers.Timeout()}, func(encoded []byte) {

@@ -75,7 +75,7 @@ func (t *tracker) leave(o owedTrail) {
 func (t *tracker) send(f frame.Frame) {
 	srv := t.m.srv
 	for _, p := range t.m.standing.places {
-		if p.peer != nil && srv.BuildOf.Speaks(p.id, frame.ProtocolWithTrails) && srv.Checker.Charter().Member(p.id).Standing != charter.Evicted {
+		if p.peer != nil && srv.Checker.Charter().Member(p.id).Standing != charter.Evicted {
 			srv.Send(transport.Peer{Member: p.id}, f)
 		}
 	}

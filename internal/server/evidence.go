@@ -23,7 +23,7 @@ func (n *Node) openEvidence() (err error) {
 	n.witness = witness.New(witness.Config{
 		Host: setup.Host, Checker: setup.Checker, Signer: signer, Self: n.shared.Self, Store: n.store, Docket: n.docket,
 		Logged: n.batcher.log.vouches, DeletedIn: n.shards.deletedIn, IsHeirOf: n.rows.isHeirOf, Sent: setup.Sent,
-		Rows: witnessRows{n}, BuildOf: setup.BuildOf,
+		Rows: witnessRows{n},
 		HasCompared: func(v *epoch.SignedVouch) bool {
 			return n.shards.haveStarted() && n.shards.find(v.Shard).HasCompared(v)
 		},

@@ -43,18 +43,9 @@ func (s *Session) tickGaps(now time.Duration) {
 func (s *Session) askForBase(h *shard, now time.Duration) {
 	g := h.gap
 	for seat, id := range h.epoch().Seats.Servers() {
-		switch {
-		case h.gap == nil || g.said[seat]:
-		case s.builds.Speaks(id, frame.ProtocolWithBases):
-			if now >= g.askAt[seat] {
-				g.askAt[seat] = now + s.gapPatience(h)
-				s.send(id, &g.ask)
-			}
-		case s.builds.Knows(id):
-			s.takeBase(id, &frame.Base{BaseAsk: g.ask}, now)
-		case now >= s.peer(id).greetAt: // a connection tells which program it runs
-			s.peer(id).greetAt = now + minPatience
-			s.askForEpochs(id, []charter.Shard{h.id})
+		if !g.said[seat] && now >= g.askAt[seat] {
+			g.askAt[seat] = now + s.gapPatience(h)
+			s.send(id, &g.ask)
 		}
 	}
 }

@@ -5,22 +5,14 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/program"
-	"quayside.example/ledgerwatch/internal/session"
 )
 
 // K9.
-func TestAnOlderServerIsAskedAboutAResultOnlyOnceItHasUpgraded(t *testing.T) {
-	w, protocol, asked := newWorld(t, 1), frame.ProtocolWithDoubts-1, 0
-	var err error
-	w.s, err = session.New(session.Config{Host: w, Checker: w.checker, Key: chartertest.Key("c1"), BuildOf: func(charter.ID) (program.Build, bool) {
-		return program.Build{Protocol: protocol}, true
-	}})
-	w.must(err)
+func TestASilentServerIsAskedAboutAResultEverLessOften(t *testing.T) {
+	w, asked := newWorld(t, 1), 0
 	standIn := evidencetest.NewProcess(w.union.Charter(), w.members(0)[2], 1)
 	w.onCalls(func(to charter.ID, calls []frame.Call) bool {
 		reply := w.order(calls...)
@@ -36,10 +28,8 @@ func TestAnOlderServerIsAskedAboutAResultOnlyOnceItHasUpgraded(t *testing.T) {
 		return serve(to, f)
 	}
 	w.do(put("k", "v"))
-	if w.run(20 * time.Second); asked > 0 {
-		t.Error("it is sent a frame that it does not know")
-	}
-	protocol, asked = frame.ProtocolWithDoubts, 0
+	w.run(20 * time.Second)
+	asked = 0
 	if w.run(20 * time.Second); asked == 0 || asked > 5 {
 		t.Errorf("in 20 s of silence it is asked %d times", asked)
 	}

@@ -168,11 +168,7 @@ func (w *Witness) sendBranches(now time.Duration) {
 		}
 		b.every = min(max(2*b.every, swapEvery), branchLast)
 		b.sendAt = now + b.every
-		if to := (transport.Peer{Member: b.to}); w.cfg.BuildOf.Speaks(b.to, frame.ProtocolWithBranch) {
-			w.cfg.Send(to, b.Branch)
-		} else { // it may only not have said yet which program it runs
-			w.cfg.Send(to, new(frame.Sightings))
-		}
+		w.cfg.Send(transport.Peer{Member: b.to}, b.Branch)
 	}
 }
 
