@@ -40,9 +40,6 @@ type lane struct {
 	isBusy   bool
 }
 
-// isSilent reports whether the leader has failed to answer, and then the other members have too.
-func (l *lane) isSilent() bool { return l.misses >= 2 }
-
 // learn takes a certified epoch, and reports whether it is news.
 func (l *lane) learn(e *epoch.Epoch) (isNews bool) {
 	if e.Number <= l.epoch {
