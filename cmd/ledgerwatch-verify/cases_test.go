@@ -49,7 +49,7 @@ func makeVectors() *suite {
 	c = chartertest.Amended(c, charter.Change{Kind: charter.Recover, Shard: 1, Epoch: 1, Seats: []string{"s1", "s2", "s3"}, Base: "empty", Term: "2027-01-01T00:00:00Z"})
 	s := &suite{files: map[string][]byte{}}
 	s.begin(c)
-	for _, add := range []func(){s.receipts, s.histories, s.transactions, s.forks, s.signatures, s.deviations, s.charters, s.challenges, s.succession, s.claims, s.directReads, s.twins} {
+	for _, add := range []func(){s.receipts, s.histories, s.transactions, s.forks, s.signatures, s.deviations, s.charters, s.challenges, s.succession, s.claims, s.directReads, s.twins, s.decidedTransactions} {
 		add()
 	}
 	s.begin(c)

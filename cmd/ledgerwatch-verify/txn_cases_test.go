@@ -1,6 +1,10 @@
 package main
 
 import (
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
 	"quayside.example/ledgerwatch/reference"
@@ -32,4 +36,44 @@ func (s *suite) transactions() {
 	s.add("history-of-an-account", "genuine: added -30", &evidence.History{
 		Receipt: u.Shards[1].Receipt(heads, 0), Versions: []*reference.Version{sum, must(reference.ParseVersion(u.Shards[1].Version(sum.OfKey)))},
 	})
+}
+
+// decidedTransactions adds those of rules 5, whose votes are under stamped seals, and which only one shard's word commits.
+func (s *suite) decidedTransactions() {
+	type votes = []evidence.TxnVote
+	s.c, _ = chartertest.New(4, 4, 1, 2, func(d *charter.Draft) { d.Rules = charter.FifthRules })
+	s.charter = "charter-rules-5.json"
+	s.files[s.charter] = s.c.File()
+	u, payer, payee := evidencetest.NewUnion(s.c), referencetest.Key(s.c, 1, "payer"), referencetest.Key(s.c, 0, "payee")
+	u.Commit(u.Sign("c1", reference.Txn{Actions: []reference.Action{u.Put(payer, "100"), u.Put(payee, "0")}}))
+	s.Shard = u.Shards[1].Shard // the decider, whose leader a verdict names
+	pay := func(amount int64) *reference.Txn {
+		return u.Sign("c1", reference.Txn{Actions: []reference.Action{evidencetest.Add(payer, -amount, 0), evidencetest.Add(payee, amount, reference.NoFloor)}})
+	}
+	vote := func(v evidencetest.Voted) evidence.TxnVote { return evidence.TxnVote{Receipt: v.Receipt()} }
+	add := func(name, want string, t *reference.Txn, v ...evidence.TxnVote) {
+		s.add("decided-"+name, want, &evidence.TxnReceipt{Txn: t, Votes: v})
+	}
+
+	t := pay(30)
+	own, other := vote(u.Prepare(t, 1)), vote(u.Prepare(t, 0))
+	decision := vote(u.Ask(t, 1, own.Receipt, other.Receipt))
+	add("commit", "genuine: it was committed", t, own, other, decision)
+	add("commit-passed-on", "genuine: it was committed", t, own, vote(u.Ask(t, 0, decision.Receipt)))
+	add("most-votes", "genuine: it was committed", t, append(slices.Repeat(votes{own}, reference.MaxTxnKeys), decision)...)
+	add("votes-alone", "invalid: do not decide", t, own, other)
+	add("other-body", "invalid: another transaction", pay(30), decision)
+
+	t = pay(500)
+	add("short", "genuine: was refused (short)", t, vote(u.Commit(t)))
+
+	t = pay(1)
+	own, other = vote(u.Prepare(t, 1)), vote(u.Prepare(t, 0))
+	u.Wait(reference.MaxLife)
+	add("abort", "genuine: it was aborted (late)", t, own, other, vote(u.Ask(t, 1, own.Receipt, other.Receipt)))
+
+	receipt := s.Receipt(u.Run(1, referencetest.NewClient(s.c, "c1", 1).Put(referencetest.Key(s.c, 1, "trade"), "100")), 0)
+	s.add("receipt-stamped", "genuine: applied at revision", receipt)
+	receipt.Vouches[1].By.Seal.Stamp++
+	s.add("receipt-stamp-changed", "invalid: signature", receipt)
 }
