@@ -73,15 +73,29 @@ func TestARepeatThroughAnotherClientOfTheFirm(t *testing.T) {
 	}
 }
 
+// Followers pass on calls and epochs. Nobody passes on the union's time, which a write needs.
 func TestAClientThatReachesNeitherTheLeaderNorTheCouncil(t *testing.T) {
 	u := ownUnion(t)
-	c := u.Client("c2")
-	cfg := u.ClientConfig("c3")
-	cfg.Routes = routesWithout(t, u.Charter, append(u.Charter.Councillors(), awaitStatus(t, c, allServe).Shards[0].Members[0])...)
-	cutOff := open(t, cfg)
-	_, err := cutOff.Put(ctx, []byte(referencetest.Key(u.Charter, 0, "cut off")), nil)
+	c, key := u.Client("c2"), []byte(referencetest.Key(u.Charter, 0, "cut off"))
+	leader := awaitStatus(t, c, allServe).Shards[0].Members[0]
+	without := func(councillors []charter.ID) *client.Client {
+		cfg := u.ClientConfig("c3")
+		cfg.Routes = routesWithout(t, u.Charter, append(slices.Clone(councillors), leader)...)
+		return open(t, cfg)
+	}
+	_, err := without(u.Charter.Councillors()[:1]).Put(ctx, key, []byte("first"))
 	expect(t, err, nil)
-	awaitStatus(t, cutOff, func(s client.Status) bool { return allServe(s) && s.Voting >= s.Quorum })
+
+	cutOff := without(u.Charter.Councillors())
+	status := awaitStatus(t, cutOff, func(s client.Status) bool { return allServe(s) && s.Voting >= s.Quorum })
+	brief, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err = cutOff.Put(brief, key, []byte("second"))
+	expect(t, err, client.ErrRefused)
+	got, err := c.Get(ctx, key)
+	if expect(t, err, nil); string(got.Value) != "first" || status.KnowsTime {
+		t.Errorf("the key has %q, and the client knows the time: %v", got.Value, status.KnowsTime)
+	}
 }
 
 func TestPublishingAnAmendment(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // patience bounds waits that end at once on a healthy machine.
@@ -26,6 +27,7 @@ func serving(t *testing.T, shards int, edits ...func(*charter.Draft)) (union, *g
 // silentUnion returns one of which no member runs.
 func silentUnion(t *testing.T) union {
 	c, _ := chartertest.New(4, 4, 1, 1, func(d *charter.Draft) {
+		d.Rules = reference.NewestRules
 		for i := range d.Servers {
 			d.Servers[i].Address, d.Councillors[i].Address = labtest.Address(t), labtest.Address(t)
 		}
