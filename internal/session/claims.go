@@ -167,7 +167,7 @@ func (s *Session) isDoubted(id charter.ID, now time.Duration) bool {
 func (r *round) goOn(again []*part) {
 	if r.ask(slices.DeleteFunc(again, func(p *part) bool { return p.isClosed })); len(r.byShard) == 0 {
 		r.leave()
-		r.s.whenPassed(r.Query.Through, r.deadline, func(err error) { r.resume(err, r.done) })
+		r.s.whenPassed(r.wait(r.Query.Through, r.done))
 	}
 }
 

@@ -129,14 +129,6 @@ func (s *Session) readClock(shard charter.Shard, timeout time.Duration, done fun
 	s.start(Op{Kind: reference.GetClock, Key: s.shards[shard].anyKey}, timeout, done)
 }
 
-// fresh gives a revision that is no lower than any that was answered before the reading began.
-func (r *reading) fresh(then func(revision uint64)) {
-	r.waits = true
-	r.s.withFreshTime(r.deadline, func(latest reference.Time, err error) {
-		r.resume(err, func() { then(uint64(latest)) })
-	})
-}
-
 // resume goes on after a wait, unless that has failed or the reading has ended meanwhile.
 func (r *reading) resume(err error, then func()) {
 	if err != nil {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -31,6 +32,7 @@ type timeWaits struct {
 type timeWait struct {
 	until    uint64 // the first round of polls that counts, or the revision that must pass
 	deadline time.Duration
+	of       *reading // or nil. It may be given up long before its deadline
 	then     func(error)
 }
 
@@ -65,50 +67,67 @@ func (s *Session) whenTimeIsKnown(deadline time.Duration, then func(error)) {
 	if s.knowsTime() {
 		then(nil)
 	} else {
-		s.addWait(&s.time.forLatest, timeWait{0, deadline, then})
+		s.addWait(&s.time.forLatest, timeWait{0, deadline, nil, then})
 	}
 }
 
-// withFreshTime gives a latest from polls that have yet to leave. Earlier ones would give a stale one if this machine's timer has stood still.
-func (s *Session) withFreshTime(deadline time.Duration, then func(reference.Time, error)) {
-	round := s.clock().Demand()
-	s.addWait(&s.time.forLatest, timeWait{uint64(round), deadline, func(err error) {
-		if latest, ok := s.clock().LatestFrom(s.host.Now(), round); ok || err != nil {
-			then(latest, err)
+// fresh gives a revision that is no lower than any that was answered before the reading began.
+// It is a latest from polls that have yet to leave. Earlier ones would give a stale one if this machine's timer has stood still.
+func (r *reading) fresh(then func(revision uint64)) {
+	s, round := r.s, r.s.clock().Demand()
+	r.waits = true
+	s.addWait(&s.time.forLatest, r.wait(uint64(round), func() {
+		if latest, ok := s.clock().LatestFrom(s.host.Now(), round); ok {
+			then(uint64(latest))
 		} else { // it has only just lapsed
-			s.withFreshTime(deadline, then)
+			r.fresh(then)
 		}
-	}})
+	}))
 }
 
-// whenPassed calls then once a revision may be shown, or with an error. Every answer goes through here.
-func (s *Session) whenPassed(revision uint64, deadline time.Duration, then func(error)) {
-	if revision <= uint64(s.earliest()) {
-		then(nil)
+func (r *reading) wait(until uint64, then func()) timeWait {
+	return timeWait{until, r.deadline, r, func(err error) { r.resume(err, then) }}
+}
+
+// whenPassed ends a wait once its revision may be shown. Every answer goes through here.
+func (s *Session) whenPassed(w timeWait) {
+	if w.until <= uint64(s.earliest()) {
+		w.then(nil)
 	} else {
-		s.addWait(&s.time.forPassed, timeWait{revision, deadline, then})
+		s.addWait(&s.time.forPassed, w)
 	}
 }
 
-// oncePassed returns a done that holds each result until its revisions may be shown.
+// A datedError is a shard's refusal that tells of other writes, as when one has used an idempotency key.
+// A caller that has it has seen those, so it waits as a result does.
+type datedError struct {
+	error
+	clock reference.Time // the shard's
+}
+
+func (e datedError) Unwrap() error { return e.error }
+
+// oncePassed returns a done that holds each outcome until its revisions may be shown.
 func oncePassed[T interface{ highestRevision() uint64 }](s *Session, timeout time.Duration, mayWrite bool, done func(T, error)) func(T, error) {
 	deadline := s.host.Now() + min(timeout, MaxTimeout)
-	return func(result T, err error) {
-		if err != nil {
-			done(result, err)
-			return
+	return func(result T, refusal error) {
+		var revision uint64
+		if refusal == nil {
+			revision = result.highestRevision()
+		} else if dated, ok := errors.AsType[datedError](refusal); ok {
+			revision, refusal = uint64(dated.clock), dated.error
 		}
-		s.whenPassed(result.highestRevision(), max(deadline, s.host.Now()+TickEvery), func(err error) {
+		s.whenPassed(timeWait{revision, max(deadline, s.host.Now()+TickEvery), nil, func(err error) {
 			var none T
 			switch {
 			case err == nil:
-				done(result, nil)
+				done(result, refusal)
 			case mayWrite:
 				done(none, fmt.Errorf("%w (%s)", ErrUnknown, s.whyNotPassed()))
 			default:
 				done(none, err)
 			}
-		})
+		}})
 	}
 }
 
@@ -157,7 +176,7 @@ func (s *Session) expireWaits(now time.Duration) {
 	var over []timeWait
 	for _, list := range [...]*[]timeWait{&s.time.forLatest, &s.time.forPassed} {
 		*list = slices.DeleteFunc(*list, func(w timeWait) bool {
-			isOver := err != nil || now >= w.deadline
+			isOver := err != nil || now >= w.deadline || w.of != nil && w.of.hasEnded()
 			if isOver {
 				over = append(over, w)
 			}

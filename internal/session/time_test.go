@@ -82,3 +82,28 @@ func TestClosingEndsAWaitForTheTime(t *testing.T) {
 	w.s.Abandon()
 	w.wait(o, session.ErrClosed)
 }
+
+func TestNoErrorTellsOfAWriteThatHasNotPassed(t *testing.T) {
+	w := newWorld(t, 1)
+	first, second := put("k", "first"), put("k", "second")
+	first.IdempotencyKey, second.IdempotencyKey = "once", "once"
+	_, firstCall := w.intercept(first)
+	reused, secondCall := w.intercept(second)
+	w.isTimeless = true
+	w.now += 5 * time.Second
+	w.reply(w.members(0)[0], w.order(firstCall, secondCall))
+	if w.run(time.Second); reused.ended {
+		t.Fatalf("it gave %v, while a later write could still land below the first", reused.err)
+	}
+	w.isTimeless = false
+	w.wait(reused, session.ErrReused)
+}
+
+func TestASnapshotThatIsGivenUpWaitsNoMoreForTheTime(t *testing.T) {
+	w := newWorld(t, 1)
+	w.isTimeless = true
+	w.s.Snapshot(session.MaxTimeout, func(uint64, error) {})()
+	if w.run(time.Second); w.s.UnderWay() != 0 {
+		t.Errorf("%d calls are left", w.s.UnderWay())
+	}
+}
