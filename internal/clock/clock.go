@@ -28,9 +28,10 @@ const (
 	ServerPace  = 500 * time.Millisecond
 )
 
+// DemandPace is the least time between a reader's polls, however many calls demand one.
+const DemandPace = 2 * time.Millisecond
+
 const (
-	// demandPace is the least time between polls, however many calls demand one.
-	demandPace = 2 * time.Millisecond
 	// A bound runs fast or slow by one part in margin. That covers two timers' errors of 0.1%, and a councillor's steering by 0.25%.
 	margin = 200
 	span   = reference.Time(Span)

@@ -46,9 +46,13 @@ func NewKeeper(c *charter.Charter, self charter.ID, saved Record, process uint64
 // Follow takes a newer charter.
 func (k *Keeper) Follow(c *charter.Charter) {
 	if c.Version() > k.version {
-		k.version, k.start, k.lists = c.Version(), reference.TimeOf(c.StartOfTime()), listsOf(c)
+		k.version, k.lists = c.Version(), listsOf(c)
+		k.Raise(reference.TimeOf(c.StartOfTime()))
 	}
 }
+
+// Raise has the number go up to a time, once the present promise has run out. A restart before then forgets it.
+func (k *Keeper) Raise(to reference.Time) { k.start = max(k.start, to) }
 
 // State returns the state that the keeper's replies show.
 func (k *Keeper) State() State { return k.record.State }

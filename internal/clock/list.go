@@ -24,14 +24,13 @@ func listOf(c *charter.Charter) list {
 func listsOf(c *charter.Charter) []list {
 	l := listOf(c)
 	isRestarted := !c.StartOfTime().Equal(c.At(l.version).StartOfTime()) // as when too few of the list before were left to hand over
-	if l.version == c.Founding().Version() || isRestarted || c.At(l.version-1).Rules() < charter.FifthRules {
+	if !c.At(l.version).HandsOverTime() || isRestarted {
 		return []list{l}
 	}
 	return append(listsOf(c.At(l.version-1)), l)
 }
 
-// quorum is so many that any two such sets share two councillors: five of eight.
-func (l list) quorum() int { return (len(l.members)+1)/2 + 1 }
+func (l list) quorum() int { return charter.TimeQuorum(len(l.members)) }
 
 // above returns the least of the times that a quorum of them does not exceed. It sorts them.
 func (l list) above(times []reference.Time) (t reference.Time, ok bool) {

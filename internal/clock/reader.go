@@ -39,6 +39,9 @@ func (r *Reader) Follow(c *charter.Charter) {
 	r.version, r.start = c.Version(), reference.TimeOf(c.StartOfTime())
 	if l := listOf(c); r.bounds == nil || l.version != r.list.version {
 		r.list, r.bounds = l, make([]bounds, len(l.members))
+		if c.At(l.version).AwaitsUpgrade() { // nobody has handed the time over to these
+			r.passed = 0
+		}
 	}
 }
 
@@ -48,7 +51,7 @@ func (r *Reader) NextPoll(now time.Duration) time.Duration {
 	case r.asked.Round == 0:
 		return now
 	case r.isDemanded:
-		return r.asked.Sent + demandPace
+		return r.asked.Sent + DemandPace
 	}
 	if _, lasts := r.Latest(max(now, r.asked.Sent+r.pace)); lasts {
 		return r.asked.Sent + r.pace

@@ -21,7 +21,7 @@ type course struct {
 	waits     bool
 }
 
-// steer follows the charter's start, and what two councillors or a quorum of wall clocks have passed. It waits if it is alone ahead, and otherwise leans to the middle.
+// steer follows the time that it was raised to, and what two councillors or a quorum of wall clocks have passed. It waits if it is alone ahead, and otherwise leans to the middle.
 func (k *Keeper) steer(now time.Duration, wall time.Time) course {
 	l := k.ownList()
 	samples := k.lately(now, wall, l)

@@ -144,7 +144,7 @@ func (p *process) handle(from transport.Peer, b []byte) {
 	f, err := frame.Decode(p.checker, from.Member, b)
 	if err != nil {
 		p.logger.Debug("a frame is dropped", "from", from.Member, "error", err)
-	} else if frame.IsTime(b) {
+	} else if councillor.IsForTimekeeper(f) {
 		p.time.handle(from, f)
 	} else if c, ok := f.(*frame.Consensus); ok {
 		p.log.Receive(from.Member, c.Message)

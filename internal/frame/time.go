@@ -1,8 +1,11 @@
 package frame
 
 import (
+	"errors"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/clock"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
@@ -55,4 +58,35 @@ func (f *Time) read(r *wire.Reader, _ *coder) {
 	for _, t := range f.times() {
 		*t = reference.Time(r.UintBelow(uint64(clock.Limit)))
 	}
+}
+
+// A ShardClock shows a councillor how far a shard's clock has got, so that the union's time starts above it.
+// It takes a receipt, since one server could name any future.
+type ShardClock struct {
+	Receipt evidence.Receipt // for a [reference.GetClock]
+	clock   reference.Time
+}
+
+// Clock returns what the receipt of a decoded frame shows.
+func (f *ShardClock) Clock() reference.Time { return f.clock }
+
+func (*ShardClock) kind() kind { return kindShardClock }
+
+func (f *ShardClock) append(b []byte, _ *coder) []byte { return f.Receipt.Append(b) }
+
+func (f *ShardClock) read(r *wire.Reader, c *coder) {
+	f.Receipt.Read(r)
+	c.must(r, func() error {
+		result, err := f.Receipt.Open(c.checker)
+		if err != nil {
+			return err
+		}
+		for _, id := range f.Receipt.Epoch.Seats.Servers() {
+			if c.checker.Charter().Member(id).Standing == charter.Evicted {
+				return errors.New("a signer is evicted, and its key may have leaked")
+			}
+		}
+		f.clock = result.Clock
+		return nil
+	})
 }

@@ -27,19 +27,36 @@ type TimeSetup struct {
 type Timekeeper struct {
 	setup  TimeSetup
 	keeper *clock.Keeper
+	ration ration
 }
 
 // NewTimekeeper returns a timekeeper that sends nothing before it is first called.
 func NewTimekeeper(s TimeSetup) *Timekeeper {
-	return &Timekeeper{s, clock.NewKeeper(s.Checker.Charter(), s.Self, s.Saved, s.Process, s.Host.Now())}
+	return &Timekeeper{setup: s, keeper: clock.NewKeeper(s.Checker.Charter(), s.Self, s.Saved, s.Process, s.Host.Now())}
 }
 
-// Handle answers a poll, or takes a colleague's reply. It ignores other frames.
+// IsForTimekeeper reports whether a frame is for the [Timekeeper], and not for the [Node].
+func IsForTimekeeper(f frame.Frame) bool {
+	switch f.(type) {
+	case *frame.TimeAsk, *frame.Time, *frame.ShardClock:
+		return true
+	}
+	return false
+}
+
+// Handle acts on a frame that [frame.Decode] has accepted.
 func (t *Timekeeper) Handle(from transport.Peer, f frame.Frame) {
 	host := t.setup.Host
 	switch f := f.(type) {
 	case *frame.TimeAsk:
-		host.Send(from, &frame.Time{Reply: t.keeper.Answer(host.Now(), host.Wall(), f.Ask)})
+		if now := host.Now(); t.ration.take(from, now) {
+			host.Send(from, &frame.Time{Reply: t.keeper.Answer(now, host.Wall(), f.Ask)})
+		}
+	case *frame.ShardClock:
+		// From the switch on no shard gets ahead, and a client could only use receipts to push the time.
+		if t.setup.Checker.Charter().AwaitsUpgrade() {
+			t.keeper.Raise(f.Clock())
+		}
 	case *frame.Time:
 		t.keeper.Hear(host.Now(), from.Member, f.Reply)
 		if t.keeper.State() != clock.Serving {

@@ -14,10 +14,9 @@ type timedNode struct {
 }
 
 func (n timedNode) Handle(from transport.Peer, f frame.Frame) {
-	switch f.(type) {
-	case *frame.TimeAsk, *frame.Time:
+	if councillor.IsForTimekeeper(f) {
 		n.keeper.Handle(from, f)
-	default:
+	} else {
 		n.Node.Handle(from, f)
 	}
 }
