@@ -157,7 +157,7 @@ func (a *arsenal) ofClient() []frame.Frame {
 		&frame.ExcerptAsk{Shard: a.shard, Target: &a.receipt.Vouches[0].Vouch}, &frame.Spot{Vouches: *a.receipt.Vouches},
 		slow, &frame.Demand{File: evidence.File(a.Charter, challenge)}, &frame.Defence{ID: challenge.ID(), File: slow.File},
 		&frame.Amend{Signed: a.noise(charter.MaxAmendment)}, &frame.Approval{Signed: a.noise(charter.MaxAmendment)},
-		&frame.StatusAsk{Remains: true}, new(frame.BaseAsk),
+		&frame.StatusAsk{Remains: true}, new(frame.BaseAsk), new(frame.TimeAsk), &frame.ShardClock{Receipt: *a.receipt},
 	}
 }
 
@@ -169,7 +169,7 @@ func (a *arsenal) ofCouncillor() []frame.Frame {
 	return []frame.Frame{
 		&frame.Consensus{Message: a.noise(128 << 10)}, &frame.Tip{Asks: true, Term: 1 << 40, Certificate: &rival, Endorsement: new(keys.Signature)},
 		new(frame.TableAsk), &frame.TablePage{Rows: rows, Former: make([][charter.Seats]charter.ID, len(rows.Epochs)), Decision: decision},
-		&frame.Split{*decision.Certificate, rival}, &frame.Refusal{Reason: string(a.noise(1 << 16))}, &frame.Lease{Charter: 1 << 30},
+		&frame.Split{*decision.Certificate, rival}, &frame.Refusal{Reason: string(a.noise(1 << 16))}, &frame.Lease{Charter: 1 << 30}, new(frame.Time),
 	}
 }
 
