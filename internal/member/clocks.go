@@ -27,17 +27,7 @@ func (s *Server) highestIn(q *reference.Request) reference.Time {
 	if q.Step == nil {
 		return q.Time
 	}
-	var highest reference.Time
-	if q.Step.Txn == nil {
-		return 0
-	}
-	if q.Step.Prepare {
-		highest = q.Step.Txn.Time
-	}
-	for i := range q.Step.Receipts {
-		highest = max(highest, reference.Time(q.Step.Receipts[i].Stamp(s.Checker, epoch.Notarize)))
-	}
-	return highest
+	return q.Step.Highest(s.Checker, epoch.Notarize)
 }
 
 // untilReached is [clock.Reader.UntilReached], for which a latest that has since lapsed will do.
