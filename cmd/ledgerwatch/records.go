@@ -69,7 +69,7 @@ func operationFlags(cmd *cobra.Command, method string) *operation {
 		cmd.Flags().Uint64Var(&op.ifRevision, "if-revision", 0, "only if the key is at revision `N`")
 	}
 	if method != http.MethodGet {
-		cmd.Flags().StringVar(&op.idempotencyKey, "idempotency-key", "", "a `NAME` for this one write: a repeat within a day (an hour under rules 1), through any gateway of your firm, gets the first outcome and changes nothing")
+		cmd.Flags().StringVar(&op.idempotencyKey, "idempotency-key", "", "a `NAME` for this one write: a repeat within a day, through any gateway of your firm, gets the first outcome and changes nothing")
 	}
 	return op
 }

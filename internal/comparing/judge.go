@@ -22,8 +22,6 @@ type Client struct {
 	Now     func() time.Time
 	// Transact gives a result in which no key is unread, or else a [session.UnreadError].
 	Transact func(txn session.Txn, deadline time.Time, done func(*session.TxnResult, error))
-	// ChainLife is how long after its first try a chain may still end (memos.go). An outcome can be found only while that try's memo lasts.
-	ChainLife time.Duration
 	// Rivals is the same for all of a client's transactions. It may be nil.
 	Rivals *Rivals
 }
@@ -125,9 +123,7 @@ func (j *judge) begin() {
 	switch terms := j.Charter(); {
 	case j.txn.IdempotencyKey == "":
 		j.read(j.forbidden)
-	case terms.Rules() < charter.FourthRules:
-		j.beginChain()
-	case terms.At(0).Rules() < charter.FourthRules && j.needsClaim(): // a gateway of 13fd760d files none
+	case terms.At(0).Rules() < charter.FourthRules && j.needsClaim(): // the oldest chains have no claim
 		j.joinChain(j.firstMemo(), j.beginBesideChains)
 	default:
 		j.beginWithOneMemo()
@@ -145,7 +141,7 @@ func (j *judge) read(notTaken []session.Action) {
 // try sends a transaction whose first branch stands for one of the caller's, and whose second reads.
 func (j *judge) try(compares []session.Compare, actions []session.Action, branch session.Branch, ended func(*session.TxnResult, error)) {
 	txn := j.withMemo(session.Txn{If: compares, Then: actions, Else: j.reads}, branch)
-	// A chain's tries must be those of 13fd760d, whose gateways may be sent a repeat.
+	// A chain's tries must be the same as in the copy that began it.
 	if isReading := compares[0].Relation == never(nil).Relation; !isReading && !j.isInChain() && errors.Is(txn.Check(), session.ErrTooLarge) {
 		txn, ended = j.withMemo(session.Txn{If: compares, Then: actions}, branch), j.orReadAgain(ended)
 	}

@@ -5,20 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// Under rules 4, a transaction that compares values has one memo, at its lowest key. Every try is tentative, so only
+// A transaction that compares values has one memo, at its lowest key. Every try is tentative, so only
 // the one that takes a branch leaves it, and its body says which branch that was.
 //
-// Under earlier rules every try leaves a memo, and so they form a chain. Each has an idempotency key that follows from the
-// caller's, so all copies of a transaction go through the same tries, and get the same outcomes.
-//
-// Either way the first step's memo lies at the lowest key. So copies that go by different rules meet there, and the later follows the earlier.
+// Before rules 4 every try left a memo, and so they formed a chain. Each has an idempotency key that follows from the caller's.
+// No chain is begun now, but a repeat after the upgrade must follow one, so that it gets the same outcomes and applies nothing twice.
 
 // withMemo gives a try its idempotency key, if the caller has one.
 func (j *judge) withMemo(try session.Txn, branch session.Branch) session.Txn {
@@ -26,19 +24,11 @@ func (j *judge) withMemo(try session.Txn, branch session.Branch) session.Txn {
 	switch {
 	case j.hasOneMemo:
 		try.IdempotencyBody = append(j.terms[:], byte(branch))
-		return j.tentative(j.withLowest(try))
+		return session.Tentative(j.withLowest(try))
 	case try.IdempotencyKey != "" && j.tries > 0:
 		try.IdempotencyKey = fmt.Sprint(wire.Sum([]byte(try.IdempotencyKey)), "\n", j.tries)
 	}
 	return try
-}
-
-// tentative leaves a try as it is under earlier rules. It is then sent only where a memo is in its way, and so leaves none either.
-func (j *judge) tentative(try session.Txn) session.Txn {
-	if j.Charter().Rules() < charter.FourthRules {
-		return try
-	}
-	return session.Tentative(try)
 }
 
 // withLowest has a try name the transaction's lowest key, to no effect. One that only reads names an account by
@@ -113,7 +103,6 @@ func (j *judge) recall(otherwise error, branches []session.Branch, next func()) 
 }
 
 // needsClaim reports whether no try of a chain would file the caller's idempotency key under the lowest key.
-// They cannot name that, since the firm may still have gateways whose tries do not.
 func (j *judge) needsClaim() bool { return j.indexOf(j.lowest) < 0 }
 
 // claim returns the step that files it there.
@@ -153,24 +142,8 @@ func (j *judge) beginBesideChains(err error) {
 	}
 }
 
-// beginChain may meet the one memo of a copy whose client has heard of rules 4 sooner.
-func (j *judge) beginChain() {
-	opened := func(r *session.TxnResult, err error) {
-		switch {
-		case errors.Is(err, session.ErrReused):
-			j.recall(err, []session.Branch{session.Then, session.Else}, func() { j.done(nil, err) })
-		case err == nil && j.needsClaim():
-			j.read(nil) // a forbidden action could give this try another lowest key than it has in other copies
-		default:
-			j.take(session.Then, r, err)
-		}
-	}
-	if j.needsClaim() {
-		j.Transact(j.claim(), j.deadline, opened)
-	} else {
-		j.try(j.reading(), j.forbidden, session.Then, opened)
-	}
-}
+// chainLife is how long after its first try a chain may still end. An outcome can be found only while that try's memo lasts.
+const chainLife = time.Hour
 
 var errLateInChain = fmt.Errorf("%w (a copy with this idempotency key was begun long ago and left unfinished, which before rules 4 blocks the key for a day)", session.ErrRefused)
 
@@ -179,9 +152,9 @@ func (j *judge) isLate(revision uint64) bool { return j.lateAfter != 0 && revisi
 // noteRead bounds the rest of a chain. Only the memo after the first is looked for once that has lapsed, so the others must follow it closely.
 func (j *judge) noteRead(revision uint64) {
 	if j.readAt = revision; j.lateAfter == 0 {
-		j.lateAfter = revision + uint64(j.ChainLife)
+		j.lateAfter = revision + uint64(chainLife)
 	} else {
-		j.lateAfter = min(j.lateAfter, revision+uint64(j.ChainLife/60))
+		j.lateAfter = min(j.lateAfter, revision+uint64(chainLife/60))
 	}
 }
 

@@ -39,7 +39,7 @@ func TestARepeatFindsItsChainWhateverTheRightsHaveBecome(t *testing.T) {
 	d.holds("acct/b", "1")
 }
 
-// W2503. The memo is the one that a gateway leaves which has heard of rules 4 sooner.
+// W2503. The memo is left by a client, as a gateway would leave it.
 func TestAGatewayFindsTheOneMemo(t *testing.T) {
 	t.Parallel()
 	u, g := serving(t, 4)
@@ -50,7 +50,7 @@ func TestAGatewayFindsTheOneMemo(t *testing.T) {
 	d.holds("acct/a", "99")
 }
 
-// W2507. The transaction is the one that a gateway sends which has heard of rules 4 sooner.
+// W2507. The transaction is the one that a gateway makes of a blank put.
 func TestAGatewayFindsTheMemoOfABlankPut(t *testing.T) {
 	t.Parallel()
 	_, g := serving(t, 1)

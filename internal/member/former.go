@@ -57,7 +57,7 @@ func (m *Member) hasSat(server charter.ID, shown []byte) bool {
 }
 
 // mayHaveCopy reports whether a server may have records, and yet no seat to show. One that was once at home may.
-// So may any that can stand in, if it may run an older program, or have adopted the disk of one.
+// So may any that can stand in, if its disk may be from before rules 4, which kept no such epoch.
 func (m *Member) mayHaveCopy(server charter.ID) bool {
 	union := m.srv.Checker.Charter()
 	mayHaveOldDisk := epoch.First(union, m.shard).Base.Index > 0 && union.Predecessor().Rules() < charter.FourthRules

@@ -6,7 +6,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// Before rules 4 a leap of the shard's clock ends memos early, and nobody can tell whether so much time has really passed. A repeat would then apply again.
+// Before rules 4 a leap of the shard's clock ended memos early, so that a repeat after the upgrade would apply again.
 // So a member notes those memos beside its copy, and refuses their calls for as long as they would have lasted without the leap.
 // Limit: a member that fills afterwards has no such notes.
 
@@ -54,7 +54,7 @@ func (m *Member) noteLapses(o *reference.Outcome) {
 // mayRepeatUnseen reports whether a leap has ended a request's memo early, or is about to.
 func (m *Member) mayRepeatUnseen(q *reference.Request) bool {
 	l, records := m.loadLeaps(), m.copy.Records()
-	if records == nil || l.landed == 0 && !m.hasOlderRules() {
+	if records == nil || l.landed == 0 {
 		return false
 	}
 	key, hasMemo := records.MemoOf(q)
@@ -63,9 +63,6 @@ func (m *Member) mayRepeatUnseen(q *reference.Request) bool {
 	}
 	next := max(records.Clock(), m.srv.Latest()) + reference.Time(tickEvery)
 	willLeap := next.Sub(records.Clock()) > mostBackdated
-	if l.landed == 0 && !willLeap {
-		return false
-	}
 	if made, may := records.MayLapse(key, next); may && (willLeap || made < l.landed) {
 		return true
 	}

@@ -3,7 +3,6 @@ package member
 import (
 	"slices"
 
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
@@ -21,7 +20,6 @@ type lobby struct {
 	byName  map[waiterName]*waiter
 	wanted  map[string]bool // the keys of those that must still wait
 	bytes   int
-	short   shortfalls
 
 	ready []call // these go first in the next entry
 	steps int    // the bytes of those in the entry that is being gathered
@@ -43,8 +41,7 @@ type waiter struct {
 }
 
 func newLobby(m *Member) lobby {
-	short := shortfalls{keys: map[uint64][]string{}, count: map[string]int{}}
-	return lobby{m: m, byName: map[waiterName]*waiter{}, wanted: map[string]bool{}, short: short}
+	return lobby{m: m, byName: map[waiterName]*waiter{}, wanted: map[string]bool{}}
 }
 
 // needsOf returns the locks that a request must get past.
@@ -78,7 +75,6 @@ func (y *lobby) admit(c call) (q reference.Request, goes bool) {
 		return q, false
 	}
 	isCrowded := len(y.wanted) > 0 && slices.ContainsFunc(y.needsOf(&q), func(n reference.Need) bool { return y.wanted[string(n.Key)] })
-	isCrowded = isCrowded || y.short.holdsBack(q.Step)
 	if isCrowded && y.hasTurn(c) {
 		isCrowded = false
 	}
@@ -89,15 +85,9 @@ func (y *lobby) admit(c call) (q reference.Request, goes bool) {
 	if q.Step == nil {
 		return q, true
 	}
-	if y.short.needsNextEntry(q.Step) {
-		y.steps = reference.MaxSteps
-	}
 	if y.steps += q.Step.Size(); y.isFull() {
 		y.ready = slices.Insert(y.ready, 0, c)
 		return q, false
-	}
-	if y.guardsShortfalls() && q.Step.Txn != nil && q.Step.Txn.Patient && len(q.Step.Txn.Shards(y.m.srv.Checker.Charter())) > 1 {
-		y.short.gather(q.Step)
 	}
 	step := *q.Step // an earlier entry may have the same one
 	step.Crowded, step.Amounts, q.Step = isCrowded, y.amountsFor(q.Step), &step
@@ -113,10 +103,6 @@ func (y *lobby) hasTurn(c call) bool {
 func (y *lobby) mustGiveWay(s *reference.Step) bool {
 	records := y.m.copy.Records()
 	return s != nil && records != nil && records.MustGiveWay(s.Txn)
-}
-
-func (y *lobby) guardsShortfalls() bool {
-	return y.m.srv.Checker.Charter().Rules() < charter.FourthRules
 }
 
 func (y *lobby) amountsFor(s *reference.Step) (amounts [][]byte) {
@@ -156,10 +142,6 @@ func (y *lobby) want(w *waiter) {
 // ran takes the outcome of an entry that the leader has just appended.
 func (y *lobby) ran(p *pending) {
 	y.steps = 0
-	if y.guardsShortfalls() {
-		y.short.note(p)
-	}
-	y.short.release(p.outcome)
 	hasChanged, hasReserved := len(p.outcome.Finished) > 0, false
 	for i, from := range p.callers {
 		result := &p.outcome.Results[i]
@@ -232,7 +214,7 @@ func (y *lobby) mayGo(w *waiter, taken map[string]reference.Mode) bool {
 	if s := w.Request.Step; records == nil || s != nil && s.Txn.Deadline < y.m.leader.entryTime() {
 		return true
 	}
-	return !y.short.holdsBack(w.Request.Step) && !slices.ContainsFunc(w.needs, func(n reference.Need) bool {
+	return !slices.ContainsFunc(w.needs, func(n reference.Need) bool {
 		if y.wanted[string(n.Key)] || !taken[string(n.Key)].Admits(n.Mode) {
 			return true
 		}

@@ -294,7 +294,7 @@ func (r *round) noteSettled(p *part) {
 	a, b := p.agreed[0].Settled, p.agreed[1].Settled
 	settled := max(r.Query.Through, min(a, b))
 	reached := max(settled, min(max(a, b), uint64(r.s.earliest())))
-	if h := &r.s.shards[p.Shard]; r.s.settlesApart(r.Query.Spans) {
+	if h := &r.s.shards[p.Shard]; r.Query.Spans.AreLocal() {
 		r.reached = min(cmp.Or(r.reached, reached), reached)
 	} else {
 		h.settled, h.reached = max(h.settled, settled), max(h.reached, reached)

@@ -140,7 +140,7 @@ func (r *reading) resume(err error, then func()) {
 
 // settle waits until some shards are settled through a revision, at least in some spans. No spans stand for all keys.
 func (r *reading) settle(shards []charter.Shard, spans reference.Spans, revision uint64, then func(revision uint64)) {
-	if !r.s.settlesApart(spans) {
+	if !spans.AreLocal() {
 		spans = nil
 	}
 	next := &round{reading: r, ClaimsAsk: frame.ClaimsAsk{Query: reference.Query{Spans: spans, Through: revision}, Stop: reference.EndOfKeys}, done: func() { then(revision) }}
@@ -148,11 +148,6 @@ func (r *reading) settle(shards []charter.Shard, spans reference.Spans, revision
 		next.parts = append(next.parts, &part{Part: frame.Part{Shard: shard}})
 	}
 	next.begin()
-}
-
-// settlesApart reports whether a claim about some spans may go further than their shard is settled.
-func (s *Session) settlesApart(spans reference.Spans) bool {
-	return s.charter().Rules() >= charter.FourthRules && spans.AreLocal()
 }
 
 // Snapshot finds a fresh revision, and waits until every shard is settled through it.

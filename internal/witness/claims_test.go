@@ -53,24 +53,22 @@ func TestAFalseClaimOnAnInventedLedgerIsProven(t *testing.T) {
 	}
 }
 
-// K11. An older program could not answer such a challenge.
+// K11.
 func TestAnInventedClaimOfAProcessThatSignsNothingElseIsChallenged(t *testing.T) {
-	for rules, want := range map[uint16]docket.State{charter.FourthRules - 1: docket.Trusted, charter.FourthRules: docket.Suspected} {
-		for name, invent := range inventions {
-			t.Run(string(want)+"/"+name, func(t *testing.T) {
-				r := newRig(t, underRules(rules))
-				r.disputeClaim(evidencetest.NewProcess(r.shard.Checker.Charter(), r.rogue.Server, 2), invent)
-				if r.wait(time.Minute); r.docket.State(r.rogue.Server) != want {
-					t.Errorf("it is %s", r.docket.State(r.rogue.Server))
-				}
-			})
-		}
+	for name, invent := range inventions {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, underRules(reference.NewestRules))
+			r.disputeClaim(evidencetest.NewProcess(r.shard.Checker.Charter(), r.rogue.Server, 2), invent)
+			if r.wait(time.Minute); r.docket.State(r.rogue.Server) != docket.Suspected {
+				t.Errorf("it is %s", r.docket.State(r.rogue.Server))
+			}
+		})
 	}
 }
 
 // K11.
 func TestAMemberCanDefendEachOfItsClaims(t *testing.T) {
-	r := newRig(t, underRules(charter.FourthRules))
+	r := newRig(t, underRules(reference.NewestRules))
 	var claims []*evidence.Claim
 	for _, run := range []func(...referencetest.Call) *reference.Outcome{r.run, r.runLater, r.run, r.runLater} { // at checkpoints, and between them
 		run(r.honest.Put("k", "v"))
@@ -118,29 +116,27 @@ func (r *rig) disputeOldVersion(by *evidencetest.Process, times int) *frame.Disp
 	return dispute
 }
 
-// K11. Under earlier rules the signer may be an older program, which does not vet what it has fetched.
+// K11.
 func TestAFalseClaimAboutVersionsFromBeforeItsEpochIsProven(t *testing.T) {
-	for _, rules := range []uint16{charter.FourthRules - 1, charter.FourthRules} {
-		for _, hasSeat := range []bool{true, false} {
-			t.Run(fmt.Sprint("rules ", rules, ", by the process with the seat: ", hasSeat), func(t *testing.T) {
-				r := newRig(t, underRules(rules))
-				liar := r.rogue
-				if !hasSeat {
-					liar = evidencetest.NewProcess(r.shard.Checker.Charter(), r.rogue.Server, 2)
-				}
-				r.disputeOldVersion(liar, 3)
-				if r.wait(time.Minute); r.isProven() != (rules == charter.FourthRules) {
-					t.Error("it is", r.docket.State(liar.Server))
-				}
-			})
-		}
+	for _, hasSeat := range []bool{true, false} {
+		t.Run(fmt.Sprint("by the process with the seat: ", hasSeat), func(t *testing.T) {
+			r := newRig(t, underRules(reference.NewestRules))
+			liar := r.rogue
+			if !hasSeat {
+				liar = evidencetest.NewProcess(r.shard.Checker.Charter(), r.rogue.Server, 2)
+			}
+			r.disputeOldVersion(liar, 3)
+			if r.wait(time.Minute); !r.isProven() {
+				t.Error("it is", r.docket.State(liar.Server))
+			}
+		})
 	}
 }
 
 // K11. Only the hashes of all newer versions tie an old one to the root that the liar has signed, so no proof can be shorter than those.
 func TestAProofOfAFalseClaimNeedsEveryNewerVersion(t *testing.T) {
 	const newer = 200
-	r := newRig(t, underRules(charter.FourthRules))
+	r := newRig(t, underRules(reference.NewestRules))
 	d := r.disputeOldVersion(r.rogue, newer)
 	p := must(proving.NewFalseClaim(r.shard.Checker, &d.Claim, d.Line, nil, store.Bare{Copy: r.copy}))
 	must(p.Convict(r.shard.Checker))

@@ -24,9 +24,9 @@ import (
 const secretKey = "secret/trade"
 
 // hiding lets only the client c4 read that key.
-func hiding(rules uint16) func(*charter.Draft) {
+func hiding() func(*charter.Draft) {
 	return func(d *charter.Draft) {
-		d.Rules, d.Access = rules, []charter.Rule{{Prefix: "secret/", Read: []string{"c4"}, Write: []string{charter.Everyone}}}
+		d.Rules, d.Access = reference.NewestRules, []charter.Rule{{Prefix: "secret/", Read: []string{"c4"}, Write: []string{charter.Everyone}}}
 	}
 }
 
@@ -58,17 +58,12 @@ func TestAProofShowsNoKeyToAClientThatMayNotReadIt(t *testing.T) {
 			r.docket.Challenge(r.rogue.Sign(r.shard.Answer(r.last, &read, new(reference.Record))), &read)
 		},
 	} {
-		t.Run(name, func(t *testing.T) { showsNoKey(t, charter.FourthRules, misbehave) })
+		t.Run(name, func(t *testing.T) { showsNoKey(t, misbehave) })
 	}
 }
 
-// K10.
-func TestAProofShowsNoKeyUnderEarlierRules(t *testing.T) {
-	showsNoKey(t, charter.FirstRules, (*rig).lie)
-}
-
-func showsNoKey(t *testing.T, rules uint16, misbehave func(*rig)) {
-	r := newRig(t, hiding(rules))
+func showsNoKey(t *testing.T, misbehave func(*rig)) {
+	r := newRig(t, hiding())
 	r.run(r.honest.Put(secretKey, "v"))
 	misbehave(r)
 	if r.wait(10 * time.Second); r.isShownTheKey("c1") {
@@ -80,7 +75,7 @@ func showsNoKey(t *testing.T, rules uint16, misbehave func(*rig)) {
 }
 
 func TestOneFirmsWordExposesNobody(t *testing.T) {
-	r := newRig(t, hiding(charter.FourthRules))
+	r := newRig(t, hiding())
 	union := r.shard.Checker.Charter()
 	d := must(docket.Open(docket.Config{Host: r, Checker: r.shard.Checker, Signer: r.accomplice.Signer, Shelf: docket.Memory{}, Logger: slog.New(slog.DiscardHandler)}))
 	accused := union.Named("s4").ID
@@ -94,7 +89,7 @@ func TestOneFirmsWordExposesNobody(t *testing.T) {
 
 func TestAFirmWhoseClientIsRefusedAProofFindsItOnItsServer(t *testing.T) {
 	s := newScene(t, func(d *charter.Draft) {
-		d.Rules, d.Access = charter.FourthRules, []charter.Rule{{Prefix: "hidden/", Write: []string{charter.Everyone}}}
+		d.Rules, d.Access = reference.NewestRules, []charter.Rule{{Prefix: "hidden/", Write: []string{charter.Everyone}}}
 	})
 	vouches := s.write()
 	liar := vouches[0].By.Seal.Server
@@ -116,7 +111,7 @@ func TestAFirmWhoseClientIsRefusedAProofFindsItOnItsServer(t *testing.T) {
 
 // K10. A write's key decides its result and its entry's hash, so a proof without the key cannot tell a liar from an honest server.
 func TestNoProofOfAWrongResultCanHideItsKeys(t *testing.T) {
-	r := newRig(t, hiding(charter.FourthRules))
+	r := newRig(t, hiding())
 	r.run(r.honest.Put(secretKey, "v"))
 	r.lie()
 	r.wait(10 * time.Second)

@@ -160,7 +160,7 @@ func (p *process) startTxn(t session.Txn, timeout time.Duration, done func(*sess
 	if p.rivals == nil {
 		p.rivals = &comparing.Rivals{After: p.after}
 	}
-	client := comparing.Client{Self: p.ID, Charter: p.checker.Charter, Now: p.uptime, Transact: p.transact, ChainLife: time.Hour, Rivals: p.rivals}
+	client := comparing.Client{Self: p.ID, Charter: p.checker.Charter, Now: p.uptime, Transact: p.transact, Rivals: p.rivals}
 	client.Start(t, p.uptime().Add(timeout), done)
 }
 
@@ -174,8 +174,6 @@ func (p *process) transact(t session.Txn, deadline time.Time, done func(*session
 			switch {
 			case err == nil && len(r.Unread()) > 0:
 				p.readBefore(r, nil, deadline, done)
-			case err == nil && r.UnguardedAdd() != nil:
-				done(nil, session.ErrUnknown)
 			default:
 				done(r, err)
 			}

@@ -64,7 +64,7 @@ func (s *scene) compare(txn session.Txn, tries int, first *session.Effect) (resu
 				})
 			}
 		}
-		client := comparing.Client{Self: alice, Charter: s.Charter, Now: s.Wall, Transact: transact, ChainLife: time.Hour}
+		client := comparing.Client{Self: alice, Charter: s.Charter, Now: s.Wall, Transact: transact}
 		client.Start(txn, s.Wall().Add(20*second), func(r *session.TxnResult, failure error) { result, err = r, failure })
 	})
 	s.await("the transaction has ended", 21*second, func() bool { return result != nil || err != nil })
