@@ -39,7 +39,7 @@ paths:
       - name: Idempotency-Key
         in: header
         description: |
-          Names a write, for a day (an hour under rules 1). A repeat through any gateway of the firm gets the first outcome. Another write to this key
+          Names a write, for a day. A repeat through any gateway of the firm gets the first outcome. Another write to this key
           under the same name gets 422. Draw it at random, as a UUID. It means nothing on a read.
         schema: {type: string, minLength: 1, maxLength: 255}
     get:
@@ -511,7 +511,7 @@ components:
         deleted: {type: boolean, description: Only in a watch.}
         revision: {$ref: "#/components/schemas/Revision"}
         create_revision: {$ref: "#/components/schemas/Revision"}
-        version: {type: integer, description: "The number of writes since the key was created. Under rules 4 it leaps at the first put after a restore."}
+        version: {type: integer, description: "The number of writes since the key was created. It leaps at the first put after a restore."}
         writer: {type: string, description: The client that signed this write.}
     Listing:
       type: object
