@@ -42,7 +42,8 @@ type bank struct {
 	surprises []string // answers to readers that the documents do not allow
 	heard     []int64  // the revision that each watcher has reached
 
-	recoveredBy time.Duration // when every shard served again after a `recover`
+	isRecovering bool          // a `recover` is being signed, or its shards have yet to serve
+	recoveredBy  time.Duration // when every shard served again after a `recover`
 }
 
 // together runs some jobs until the function that it returns is called.

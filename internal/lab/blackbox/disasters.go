@@ -12,6 +12,7 @@ import (
 
 // recoverIfAsked signs the `recover` that the status names, as long as it goes on naming one.
 func (t *trial) recoverIfAsked() (signed bool) {
+	defer func() { t.bank.endRecovery(t.now()) }()
 	for range 3 {
 		began := t.now()
 		if t.within(20*time.Second, func() bool { return t.unserved(began) == nil }) {
@@ -31,10 +32,9 @@ func (t *trial) recoverIfAsked() (signed bool) {
 }
 
 // signRecover passes the amendment. It excuses only the writes that the scenario has taken from all three disks of a shard.
+// Its caller waits for the shards to serve, and then ends the bank's recovery.
 func (t *trial) signRecover(change string) {
-	if t.bank != nil {
-		t.bank.excuseRevisionsUntil(trialTimeout)
-	}
+	t.bank.beginRecovery()
 	t.draft(change)
 	t.sign(t.firmKeys(t.quorum()))
 	_, evicted, _ := strings.Cut(change, "--evict ")

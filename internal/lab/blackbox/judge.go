@@ -31,8 +31,8 @@ func judgeRestored(calls []*Call, at time.Duration) (found []breach) {
 		k.attribute()
 		k.checkConditions()
 		k.checkOrder()
-		if len(k.found) == 0 && !porcupineAllows(calls) {
-			k.breaks(linearizable, calls[len(calls)-1], "Porcupine finds no order for the %d calls on this key up to that one", len(calls))
+		if len(k.found) == 0 {
+			k.checkBySearch(searchPatience)
 		}
 		found = append(found, k.found...)
 	}
@@ -305,8 +305,21 @@ func (k *keyRecord) checkOrder() {
 	}
 }
 
-// porcupineAllows is a second opinion that uses neither revisions nor histories, for keys on which a search is cheap.
-func porcupineAllows(calls []*Call) bool {
+// searchPatience is how long the search of one key's calls may take. Most take under a millisecond.
+const searchPatience = 20 * time.Second
+
+// checkBySearch asks for a second opinion. A search that does not finish leaves the key undecided.
+func (k *keyRecord) checkBySearch(patience time.Duration) {
+	switch last := k.calls[len(k.calls)-1]; search(k.calls, patience) {
+	case porcupine.Illegal:
+		k.breaks(linearizable, last, "Porcupine finds no order for the %d calls on this key up to that one", len(k.calls))
+	case porcupine.Unknown:
+		k.breaks(undecided, last, "Porcupine has not finished with the %d calls on this key up to that one in %v", len(k.calls), patience)
+	}
+}
+
+// search uses neither revisions nor histories. It passes over the keys on which it would not be cheap, and which are judged by their revisions alone.
+func search(calls []*Call, patience time.Duration) porcupine.CheckResult {
 	var ops []porcupine.Operation
 	doubts := 0
 	for _, c := range calls {
@@ -319,7 +332,7 @@ func porcupineAllows(calls []*Call) bool {
 		ops = append(ops, op)
 	}
 	if len(ops) > 200 || doubts > 4 {
-		return true
+		return porcupine.Ok
 	}
 	model := porcupine.NondeterministicModel{
 		Init: func() []any { return []any{""} },
@@ -335,7 +348,7 @@ func porcupineAllows(calls []*Call) bool {
 			return nil
 		},
 	}
-	return porcupine.CheckOperationsTimeout(model.ToModel(), ops, time.Second) != porcupine.Illegal
+	return porcupine.CheckOperationsTimeout(model.ToModel(), ops, patience)
 }
 
 // forgive returns the record without the answers that ended after from and began before until. Writes among them are in doubt.

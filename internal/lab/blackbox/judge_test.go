@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -116,5 +117,17 @@ func TestPlantsAreFoundAlsoAfterASetback(t *testing.T) {
 		if missed := missedPlants(k, map[int]setback{3: {signed: 80}}); !slices.Contains(missed, "lost write") {
 			t.Errorf("a judge that excuses every write misses only %q", missed)
 		}
+	}
+}
+
+// The puts all overlap, and no order of them explains the get, so the search would try every one.
+func TestASearchThatDoesNotFinishIsUndecided(t *testing.T) {
+	var k keyRecord
+	for i := range 60 {
+		k.calls = append(k.calls, &Call{Op: "put", Value: fmt.Sprint(i), IfRev: always, Outcome: wrote, End: 10})
+	}
+	k.calls = append(k.calls, &Call{Op: "get", Outcome: absent, Start: 20, End: 30})
+	if k.checkBySearch(time.Millisecond); len(k.found) != 1 || k.found[0].promise != undecided {
+		t.Errorf("the judge finds %v", k.found)
 	}
 }

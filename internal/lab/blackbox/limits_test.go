@@ -118,3 +118,14 @@ func TestOnlyAnOldRevisionMayBeCompacted(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryExcusesNoRevisionAfterItsEnd(t *testing.T) {
+	b, read := new(bank), Span{Start: 20 * time.Second, End: 21 * time.Second}
+	if b.beginRecovery(); !b.mayBeCompacted(0, read) {
+		t.Error("a read amid a recovery must be served")
+	}
+	b.endRecovery(10 * time.Second)
+	if b.endRecovery(30 * time.Second); b.mayBeCompacted(0, read) {
+		t.Error("a read after the recovery may be refused as compacted")
+	}
+}

@@ -6,7 +6,7 @@
 //	bin/blackbox [-ci | -only REGEXP] [-seed N] [-out DIR] [-union DIR]
 //
 // It exits with 1 if a promise is broken, and otherwise with 2 if a scenario could not be played,
-// or did not reach the state that it is meant to test.
+// did not reach the state that it is meant to test, or has a record that could not be judged in time.
 package main
 
 import (
@@ -32,7 +32,7 @@ import (
 const trialTimeout = 10 * time.Minute
 
 var (
-	ci       = flag.Bool("ci", false, "play only the few scenarios that CI has time for")
+	ci       = flag.Bool("ci", false, "play seven scenarios, and as many others as are played at once, which the seed draws")
 	only     = flag.String("only", "", "play only the scenarios whose whole names match this regular expression")
 	seed     = flag.Uint64("seed", 1, "decides the calls and the faults, though not their timing")
 	parallel = flag.Int("parallel", max(1, runtime.NumCPU()*5/8), "how many scenarios are played at once")
@@ -71,7 +71,10 @@ func check() (status int, err error) {
 	if *union != "" {
 		all = scenariosElsewhere(*union)
 	}
-	chosen := slices.DeleteFunc(all, func(s scenario) bool { return !wanted.MatchString(s.name) || *ci && !slices.Contains(forCI, s.name) })
+	if *ci {
+		all = shareForCI(all, *seed, *parallel)
+	}
+	chosen := slices.DeleteFunc(all, func(s scenario) bool { return !wanted.MatchString(s.name) })
 	if *list {
 		for _, s := range chosen {
 			fmt.Println(s.name)

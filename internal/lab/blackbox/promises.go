@@ -3,6 +3,9 @@ package main
 // A promise is a row of docs/promises.md, by its number.
 type promise int
 
+// undecided stands for the promise of a breach that the judge could neither find nor rule out. Its scenario does not count as played.
+const undecided promise = -1
+
 const (
 	survives       promise = 1
 	onThreeDisks   promise = 2

@@ -53,13 +53,29 @@ func (b *bank) mayBeCompacted(at int64, call Span) bool {
 			}
 		}
 	}
-	return since < b.recoveredBy || b.Forgetful && call.End-since > shortWindow-time.Second
+	return b.isRecovering || since < b.recoveredBy || b.Forgetful && call.End-since > shortWindow-time.Second
 }
 
-func (b *bank) excuseRevisionsUntil(recoveredBy time.Duration) {
+// beginRecovery says that a shard may now lose its old revisions at any moment. The bank may be nil.
+func (b *bank) beginRecovery() {
+	if b == nil {
+		return
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.recoveredBy = recoveredBy
+	b.isRecovering = true
+}
+
+// endRecovery says that every later revision must be readable again. It does nothing if no recovery has begun.
+func (b *bank) endRecovery(now time.Duration) {
+	if b == nil {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.isRecovering {
+		b.isRecovering, b.recoveredBy = false, now
+	}
 }
 
 // recent returns an attempt that has ended, and mostly one of the very last.

@@ -304,6 +304,7 @@ func rogueOutlastsWipe(t *trial) {
 	if t.rule(recoverMends, disks.Needed != "", "`charter disks` gives no amendment: %.600s", said); disks.Needed != "" {
 		t.signRecover(disks.Needed)
 		t.expectService(recoverMends, disks.Needed)
+		t.bank.endRecovery(t.now())
 	}
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -116,5 +117,21 @@ func scenarios(lies []behaviour) []scenario {
 	return slices.Concat(loads, drawnStorms(), paymentScenarios(), mixedScenarios(), all, rogueScenarios(lies), plots())
 }
 
-// forCI names the scenarios of -ci.
-var forCI = []string{"power-cut-small", "amnesia-old", "two-wipes", "wrong-value", "fork", "pay-crash", "pay-crook"}
+// alwaysInCI names the scenarios that -ci plays whatever its seed.
+var alwaysInCI = []string{"power-cut-small", "amnesia-old", "two-wipes", "wrong-value", "fork", "pay-crash", "pay-crook"}
+
+// knownToBreak names those that break a promise by an open bug, which docs/known-issues.md lists. -ci leaves them out.
+var knownToBreak = []string{"pay-overload"}
+
+// shareForCI returns the scenarios that are always played, and so many others as the seed draws. They keep their order.
+func shareForCI(all []scenario, seed uint64, others int) []scenario {
+	var rest []string
+	for _, s := range all {
+		if !slices.Contains(alwaysInCI, s.name) && !slices.Contains(knownToBreak, s.name) {
+			rest = append(rest, s.name)
+		}
+	}
+	rand.New(rand.NewPCG(seed, 0)).Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	share := slices.Concat(alwaysInCI, rest[:min(others, len(rest))])
+	return slices.DeleteFunc(slices.Clone(all), func(s scenario) bool { return !slices.Contains(share, s.name) })
+}

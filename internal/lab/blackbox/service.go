@@ -47,9 +47,6 @@ func (t *trial) recovery() {
 	}
 	if t.manyDisks && t.recoverIfAsked() {
 		serves = recoverMends
-		if t.bank != nil {
-			t.bank.excuseRevisionsUntil(t.now())
-		}
 	}
 	began := t.now()
 	t.pass(3)

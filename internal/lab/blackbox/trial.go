@@ -185,6 +185,9 @@ func (t *trial) judgeRecord() {
 			t.rule(p, true, "")
 		}
 	}
+	if counts[undecided] > 0 {
+		must(fmt.Errorf("%d keys are undecided, the first: %s", counts[undecided], first[undecided]))
+	}
 	if isRight && canPlant {
 		if missed := missedPlants(key, t.setbacks); missed != nil {
 			must(fmt.Errorf("the judge misses what was planted: %q", missed))
