@@ -71,21 +71,21 @@ func (s *scene) compare(txn session.Txn, tries int, first *session.Effect) (resu
 	return result, err
 }
 
-// L3427. Bob hears of the restore only once his guard is under way, or else the shard is restored again under rules 4.
+// L3427. The restore loses the whole key, which then has the same version again. Bob hears of the restore only once his guard is under way.
 func TestNoGuardOnALostVersionHoldsThoughItsClientIsBehind(t *testing.T) {
 	t.Parallel()
-	key := []byte("k")
-	second := session.Compare{Key: key, Target: reference.FieldVersion, Number: 2}
+	key := []byte("new")
+	first := session.Compare{Key: key, Target: reference.FieldVersion, Number: 1}
 	anyValue := session.Compare{Key: key, Target: session.FieldValue, Relation: reference.NotEqual}
 	for name, c := range map[string]struct {
 		compares []session.Compare
 		isTwice  bool
-	}{"alone": {[]session.Compare{second}, false}, "with a value": {[]session.Compare{second, anyValue}, false}, "restored twice": {[]session.Compare{second}, true}} {
+	}{"alone": {[]session.Compare{first}, false}, "with a value": {[]session.Compare{first, anyValue}, false}, "restored twice": {[]session.Compare{first}, true}} {
 		t.Run(name, func(t *testing.T) {
 			play(t, sim.Setting{}, func(s *scene) {
 				s.Isolate(bob)
-				s.loseAllSince(func() { s.put(alice, "k", "lost") })
-				s.put(alice, "k", "unseen")
+				s.loseAllSince(func() { s.put(alice, "new", "lost") })
+				s.put(alice, "new", "unseen")
 				if s.awaitHome(); c.isTwice {
 					s.Wait(2 * time.Second)
 					s.loseAllSince(func() { s.put(alice, "other", "lost") })
@@ -99,7 +99,7 @@ func TestNoGuardOnALostVersionHoldsThoughItsClientIsBehind(t *testing.T) {
 				if !errors.Is(failure, session.ErrInvalid) {
 					s.Fatal("the guard gives", failure)
 				}
-				s.expect(bob, "k", "unseen")
+				s.expect(bob, "new", "unseen")
 			})
 		})
 	}
@@ -109,13 +109,13 @@ func TestNoGuardOnALostVersionHoldsThoughItsClientIsBehind(t *testing.T) {
 func TestNoMemberComparesAVersionForAnEarlierEra(t *testing.T) {
 	play(t, sim.Setting{}, func(plain *scene) {
 		s, key := &wideScene{scene: plain}, []byte("account")
-		s.openAccounts("100", "account")
+		s.openAccounts("100", "other")
 		s.loseAllSince(func() { s.openAccounts("900", "account") })
 		s.Wait(2 * second)
 		s.openAccounts("5", "account")
 		s.awaitHome()
 		for _, era := range []int{0, s.Epoch().Era} {
-			guarded := reference.Txn{If: []reference.Comparison{{Key: key, Field: reference.FieldVersion, Number: 2}}, Actions: []reference.Action{{Op: reference.Delete, Key: key}}}
+			guarded := reference.Txn{If: []reference.Comparison{{Key: key, Field: reference.FieldVersion, Number: 1}}, Actions: []reference.Action{{Op: reference.Delete, Key: key}}}
 			q, _ := s.signed(guarded).Prepare(s.Charter(), 0, nil)
 			q.Era = era
 			for _, member := range s.Charter().Home(0) {
