@@ -44,7 +44,7 @@
 //
 // All state is in one trie. The first nibble of an item's key is its kind:
 //
-//	0 the header    point clock charter hash[32] era link (first, next and oldest of the queue) [oldest proposal, and the same of kind 10 [leapt [opened [restored]]]]
+//	0 the header    point clock charter hash[32] era link (first, next and oldest of the queue) [oldest proposal, and the same of kind 10 [leapt [opened [restored [inherited]]]]]
 //	  the horizon   values versions since late earlier turned: from the fourth rules on, under the key that begins with the byte 1 (expiry.go)
 //	  reservations  rank id deadline firm keys, for each: from the fourth rules on, under the key that begins with the byte 2 (reservations.go)
 //	  the visits    first next leapt: likewise, with the byte 3

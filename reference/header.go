@@ -26,6 +26,8 @@ type header struct {
 	eraOpened Time
 	// restored is the last base that a `recover` has named under the fourth rules or later. It is left out while it is 0.
 	restored uint64
+	// inherited is the highest revision that may have come from another source of time than the present one (floors.go). It is left out while it is 0.
+	inherited Time
 }
 
 // noTime is the time of an entry whose leader does not know the union's time.
@@ -37,19 +39,18 @@ func (h *header) append(b []byte) []byte {
 	b = wire.AppendUint(h.point.Append(b), h.clock)
 	b = append(wire.AppendCount(b, h.charter), h.charterHash[:]...)
 	b = h.newest.Append(wire.AppendCount(b, h.era))
-	if b = h.memos.append(b); h.unsettled == 0 && h.kept.next == 0 && h.leapt == 0 && h.eraOpened == 0 {
+	tail := []uint64{uint64(h.leapt), uint64(h.eraOpened), h.restored, uint64(h.inherited)}
+	for len(tail) > 0 && tail[len(tail)-1] == 0 {
+		tail = tail[:len(tail)-1]
+	}
+	if b = h.memos.append(b); h.unsettled == 0 && h.kept.next == 0 && len(tail) == 0 {
 		return b
 	}
-	if b = h.kept.append(wire.AppendUint(b, h.unsettled)); h.leapt == 0 && h.eraOpened == 0 {
-		return b
+	b = h.kept.append(wire.AppendUint(b, h.unsettled))
+	for _, n := range tail {
+		b = wire.AppendUint(b, n)
 	}
-	if b = wire.AppendUint(b, h.leapt); h.eraOpened == 0 {
-		return b
-	}
-	if b = wire.AppendUint(b, h.eraOpened); h.restored == 0 {
-		return b
-	}
-	return wire.AppendUint(b, h.restored)
+	return b
 }
 
 func (h *header) read(r *wire.Reader) {
@@ -68,6 +69,9 @@ func (h *header) read(r *wire.Reader) {
 	}
 	if len(r.Rest()) > 0 {
 		h.restored = r.UintBelow(maxNumber)
+	}
+	if len(r.Rest()) > 0 {
+		h.inherited = Time(r.UintBelow(EndOfTime))
 	}
 }
 

@@ -31,7 +31,9 @@ type ClaimsAsk struct {
 	Quiet bool
 	// Receipts asks for that of each claim's ledger. Only a client that keeps the claims needs them, and they would be most of a watcher's work.
 	Receipts bool
-	Parts    []Part
+	// Fresh says that the query's revision was chosen to lie above every answered write. The client wants to hear [Stale] if it may not.
+	Fresh bool
+	Parts []Part
 }
 
 // A Part is what a [ClaimsAsk] wants of one shard.
@@ -48,7 +50,7 @@ func (*ClaimsAsk) kind() kind { return kindClaimsAsk }
 
 func (f *ClaimsAsk) append(b []byte, _ *coder) []byte {
 	b = wire.AppendBool(reference.AppendBound(f.Query.Append(wire.AppendUint(b, f.ID)), f.Stop), f.Quiet)
-	return wire.AppendList(wire.AppendBool(b, f.Receipts), f.Parts, func(p *Part, b []byte) []byte {
+	return wire.AppendList(wire.AppendBool(wire.AppendBool(b, f.Receipts), f.Fresh), f.Parts, func(p *Part, b []byte) []byte {
 		b = wire.AppendBytes(wire.AppendUint(wire.AppendUint(b, p.Shard), p.Epoch), []byte(p.Start))
 		return wire.AppendBool(wire.AppendCount(wire.AppendCount(append(b, byte(p.Detail)), p.Lines), p.Bytes), p.Advances)
 	})
@@ -57,7 +59,7 @@ func (f *ClaimsAsk) append(b []byte, _ *coder) []byte {
 func (f *ClaimsAsk) read(r *wire.Reader, c *coder) {
 	f.ID = r.Uint()
 	f.Query.Read(r)
-	f.Stop, f.Quiet, f.Receipts = reference.ReadBound(r), r.Bool(), r.Bool()
+	f.Stop, f.Quiet, f.Receipts, f.Fresh = reference.ReadBound(r), r.Bool(), r.Bool(), r.Bool()
 	f.Parts = wire.ReadList(r, MaxParts, func(p *Part, r *wire.Reader) {
 		p.Shard, p.Epoch, p.Start, p.Detail = c.readShard(r), r.Uint(), string(r.Bytes(reference.MaxPosition)), readDetail(r)
 		p.Lines, p.Bytes, p.Advances = int(r.UintBelow(evidence.MaxLines+1)), int(r.UintBelow(MaxPartBytes+1)), r.Bool()
@@ -109,6 +111,7 @@ const (
 	Compacted                   // the revision is the oldest that it has
 	Future                      // the query's revision is too far ahead of its clock
 	Stirred                     // there may be a change at the revision
+	Stale                       // the shard has inherited the revision, which is above the query's
 )
 
 func (*Claims) kind() kind { return kindClaims }
@@ -161,7 +164,7 @@ func (f *Claims) read(r *wire.Reader, c *coder) {
 	f.ID, f.Query = r.Uint(), new(reference.Query)
 	f.Query.Read(r)
 	f.Declines = wire.ReadList(r, MaxParts, func(d *Decline, r *wire.Reader) {
-		if *d = (Decline{c.readShard(r), Reason(r.Byte()), r.UintBelow(reference.EndOfTime)}); d.Why < Unable || d.Why > Stirred {
+		if *d = (Decline{c.readShard(r), Reason(r.Byte()), r.UintBelow(reference.EndOfTime)}); d.Why < Unable || d.Why > Stale {
 			r.Fail("an unknown reason")
 		}
 	})

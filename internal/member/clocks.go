@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/epoch"
-	"quayside.example/ledgerwatch/internal/clock"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -55,7 +54,15 @@ func (s *Server) untilTimely(e *reference.Entry) time.Duration {
 const timeless reference.Time = 1
 
 // entryTime returns the time that an entry would have now.
-func (l *leader) entryTime() reference.Time { return max(timeless, l.m.srv.Latest()) }
+func (l *leader) entryTime() reference.Time { return l.timeAt(l.m.srv.Latest()) }
+
+// timeAt returns the time of an entry that is made at some latest. Until the upgrade no clock moves, so that the firms can still go back.
+func (l *leader) timeAt(latest reference.Time) reference.Time {
+	if l.m.srv.Checker.Charter().AwaitsUpgrade() {
+		return timeless
+	}
+	return max(timeless, latest)
+}
 
 // holdBack takes over a call that cannot go into an entry at some latest, and reports whether it has.
 // The call waits apart, so that it delays no other. One that no honest client can have sent is refused.
@@ -95,32 +102,19 @@ func (l *leader) releaseTimely() {
 	}
 }
 
-// A lead is a stretch of time by which a shard was found to be ahead of the union's. Only earlier rules can have taken it there,
-// and they answered writes without waiting. A fresh snapshot within the stretch would miss those.
-type lead struct{ from, to reference.Time }
-
-func (m *Member) noteLead() {
-	shards := m.copy.Clock()
-	if shards != 0 && shards < m.lead.to { // the entries have been set aside
-		m.lead = lead{}
+// Inherited is [reference.Machine.Inherited], or 0 if this server lacks the records.
+func (m *Member) Inherited() reference.Time {
+	if records := m.copy.Records(); records != nil {
+		return records.Inherited()
 	}
-	if shards <= m.lead.to || shards.Sub(m.srv.lastLatest) <= clock.Span {
-		return
-	}
-	if latest := m.srv.Latest(); latest != 0 && shards.Sub(latest) > clock.Span {
-		m.lead = lead{from: latest - min(latest, reference.Time(longestCall)), to: shards}
-	}
+	return 0
 }
 
-// Ahead returns how long the shard's writes and snapshots must still wait for the union's time to reach its own.
+// Ahead returns how long the shard's writes must still wait for the union's time to reach the revisions that it has inherited.
 func (m *Member) Ahead() time.Duration {
-	if m.lead.to <= m.srv.lastLatest {
+	inherited := m.Inherited()
+	if inherited <= m.srv.lastLatest || m.srv.Latest() == 0 {
 		return 0
 	}
-	return m.lead.to.Sub(m.srv.lastLatest)
-}
-
-// MayMissWrites reports whether writes above a revision may have been answered before the union's time had reached it.
-func (m *Member) MayMissWrites(revision uint64) bool {
-	return m.lead.from <= reference.Time(revision) && reference.Time(revision) < m.lead.to
+	return max(0, inherited.Sub(m.srv.lastLatest))
 }

@@ -174,11 +174,13 @@ func (r *readers) isWorthWaiting(a *claimsAsk, p *frame.Part, clock reference.Ti
 // decline returns why a part is to get no claim, if there is a reason other than that it must wait.
 func (r *readers) decline(a *claimsAsk, p *frame.Part, clock reference.Time) frame.Decline {
 	m, q, d := r.n.shards.find(p.Shard), &a.Query, frame.Decline{Shard: p.Shard}
-	if m == nil || m.Epoch().Number != p.Epoch || !m.MayClaim() || m.MayMissWrites(q.Through) {
+	if m == nil || m.Epoch().Number != p.Epoch || !m.MayClaim() {
 		return frame.Decline{Shard: p.Shard, Why: frame.Unable}
 	}
 	c := r.n.store.Copy(p.Shard)
 	switch _, settled := m.Settled(a.Query.Spans); {
+	case a.Fresh && q.Through < uint64(m.Inherited()):
+		d.Why, d.Revision = frame.Stale, uint64(m.Inherited())
 	case q.Oldest() < max(c.Compacted(), m.ReadableFrom()) || q.After != 0 && q.After < m.ReadableFrom():
 		d.Why, d.Revision = frame.Compacted, max(c.Compacted(), m.ReadableFrom())
 	case settled >= q.Through:

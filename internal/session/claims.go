@@ -49,6 +49,7 @@ func (p *part) end() string { return min(p.agreed[0].End, p.agreed[1].End) }
 
 func (r *round) begin() {
 	s := r.s
+	r.Fresh = r.retake != nil
 	r.ID, r.byShard = s.random(), make(map[charter.Shard]*part, len(r.parts))
 	for _, p := range r.parts {
 		r.byShard[p.Shard] = p
@@ -167,6 +168,7 @@ func (s *Session) isDoubted(id charter.ID, now time.Duration) bool {
 func (r *round) goOn(again []*part) {
 	if r.ask(slices.DeleteFunc(again, func(p *part) bool { return p.isClosed })); len(r.byShard) == 0 {
 		r.leave()
+		r.retake = nil
 		r.s.whenPassed(r.wait(r.Query.Through, r.done))
 	}
 }
@@ -222,8 +224,7 @@ func (s *Session) takeClaims(from *peer, f *frame.Claims, now time.Duration) {
 			r.stirred(d.Revision)
 			return
 		}
-		if err := r.takeDecline(p, seat, d); err != nil && (d.Why != frame.Future || !r.waits) {
-			r.fail(err)
+		if agreed := p.takeDecline(seat, d); r.endBy(agreed) {
 			return
 		}
 		askAll(p)
@@ -249,20 +250,33 @@ func (r *round) fits(p *part, m *frame.Claim) bool {
 // ErrOtherCharter is the ErrDenied of members that forbid what this client's charter allows. One side has yet to hear of an amendment.
 var ErrOtherCharter = fmt.Errorf("%w", ErrDenied)
 
-// takeDecline returns the error on which two members agree, if any. One of them is honest.
-func (r *round) takeDecline(p *part, seat int, d frame.Decline) error {
+// takeDecline returns what two members agree on, if anything. One of them is honest.
+func (p *part) takeDecline(seat int, d frame.Decline) (agreed frame.Decline) {
 	p.declines[seat] = frame.Decline{}
 	other := slices.IndexFunc(p.declines[:], func(o frame.Decline) bool { return o.Why == d.Why })
-	switch p.declines[seat] = d; {
-	case other < 0:
-	case d.Why == frame.Denied:
-		return ErrOtherCharter
-	case d.Why == frame.Compacted:
-		return &CompactedError{min(d.Revision, p.declines[other].Revision)}
-	case d.Why == frame.Future:
-		return ErrFutureRev
+	if p.declines[seat] = d; other < 0 {
+		return frame.Decline{}
 	}
-	return nil
+	d.Revision = min(d.Revision, p.declines[other].Revision)
+	return d
+}
+
+// endBy acts on a decline on which two members agree, and reports whether that has ended the round.
+func (r *round) endBy(d frame.Decline) bool {
+	switch {
+	case d.Why == frame.Denied:
+		r.fail(ErrOtherCharter)
+	case d.Why == frame.Compacted:
+		r.fail(&CompactedError{d.Revision})
+	case d.Why == frame.Future && !r.waits:
+		r.fail(ErrFutureRev)
+	case d.Why == frame.Stale && r.Fresh:
+		r.leave()
+		r.s.whenPassed(r.wait(d.Revision, r.retake))
+	default:
+		return false
+	}
+	return true
 }
 
 // compare holds a new claim against the part's others, and notes which two agree. It reports false if any two differ.

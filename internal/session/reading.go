@@ -28,6 +28,7 @@ type reading struct {
 	reached  uint64      // how far its keys seem to be settled, if they may be further than their shard
 	hasPlace bool        // among the maxReadings
 
+	retake     func()       // chooses a fresh revision again. It is set until every shard has accepted one
 	unfinished func() error // if set, it may have a better error for a reading that is given up
 }
 

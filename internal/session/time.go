@@ -73,9 +73,10 @@ func (s *Session) whenTimeIsKnown(deadline time.Duration, then func(error)) {
 
 // fresh gives a revision that is no lower than any that was answered before the reading began.
 // It is a latest from polls that have yet to leave. Earlier ones would give a stale one if this machine's timer has stood still.
+// It gives another if a shard of the next round has inherited a higher one, so that round must ask all that are to be read.
 func (r *reading) fresh(then func(revision uint64)) {
 	s, round := r.s, r.s.clock().Demand()
-	r.waits = true
+	r.waits, r.retake = true, func() { r.fresh(then) }
 	s.addWait(&s.time.forLatest, r.wait(uint64(round), func() {
 		if latest, ok := s.clock().LatestFrom(s.host.Now(), round); ok {
 			then(uint64(latest))
