@@ -37,6 +37,7 @@ type lookup struct {
 	search
 	copy               *Copy // which only the owner may touch
 	life               uint64
+	fetchedClock       uint64
 	isWrite, withValue bool
 
 	record reference.Record
@@ -88,7 +89,7 @@ func (c *Copy) HasRead(t Ticket) bool { return t <= c.store.ahead.ended }
 
 func (c *Copy) expect(key []byte, isWrite, withValue bool) Ticket {
 	a := &c.store.ahead
-	l := lookup{search: c.searchInMemory(reference.RecordKey(key)), copy: c, life: c.life, isWrite: isWrite, withValue: withValue}
+	l := lookup{search: c.searchInMemory(reference.RecordKey(key)), copy: c, life: c.life, fetchedClock: c.fetchedClock, isWrite: isWrite, withValue: withValue}
 	if l.isOver() && withValue {
 		l.record, _ = c.machine.Lookup(key) // the source keeps its own failure
 	}
@@ -139,7 +140,7 @@ func (r *Reading) read(lookups []lookup) {
 	searchAll(r.view, searches)
 
 	var wanting []*lookup
-	var keys [][]byte
+	var sought []soughtVersion
 	room := valueBytesEach
 	for i := range lookups {
 		l := &lookups[i]
@@ -148,10 +149,10 @@ func (r *Reading) read(lookups []lookup) {
 		}
 		if l.record.Exists() && int(l.record.Size) <= room {
 			room -= int(l.record.Size)
-			wanting, keys = append(wanting, l), append(keys, appendByRevision(nil, l.shard, l.record.Link()))
+			wanting, sought = append(wanting, l), append(sought, soughtVersion{l.shard, l.record.Link(), l.fetchedClock})
 		}
 	}
-	slots, _ := readSlots(r.view, keys)
+	slots, _ := findSlots(r.view, sought)
 	rows := make([]disk.BulkKey, len(slots))
 	for i, slot := range slots {
 		rows[i] = disk.BulkOf(rowValue, uint32(wanting[i].shard), slot)

@@ -28,7 +28,7 @@
 //	'b' place                     a node of the trie, and then the places of its children
 //	'v' slot                      a value
 //	'w' slot                      salt[16] version
-//	'r' revision index position   the slot of a version, in order of revision
+//	'r' revision index position   the slot of a version, in order of revision; the key may end in a hash, and the row in a mark (index.go)
 //	'k' key 0 0 revision          the same, in order of key; a byte 0 in the key is followed by 255
 //	'p' proposal                  an unfinished transaction, and then its values (prepared.go)
 //	'f'                           the fill that is under way: final ref (first place)

@@ -8,53 +8,83 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// Only this file writes or deletes single rows of the two indexes. Whatever state the copy has filled from, it keeps this true of each stored record:
+// The verifier judges a claim by the chain of versions behind each record of the trie. A copy makes it from two indexes, by key and by revision.
+// Only this file writes or deletes their rows. Whatever state the copy has filled from, it keeps three things true:
 //
-//   - the index by key has its row, so that no listing passes over the key;
-//   - the index by revision has its version, unless that is at or below compacted, where no change is read.
-//
-// A record comes into the trie only with its version, by a fill or by an entry whose changes explain its edits. So it is enough to guard
-// the two ways in which a row goes: it is displaced, or it expires. Vetting extends this along each record's chain (vetting.go).
+//   - Above fetchedClock, the rows are those of the versions that the copy has run. Each entry's changes have explained its edits (settled.go).
+//   - At or below it, a row counts only with the mark of the present tracing, which finds versions by the chains alone (tracing.go).
+//     Rows by revision that are written there end in the version's hash, so none displaces another.
+//   - Each stored record has a row by key, marked or not, so no listing passes over a key. A record comes into the trie only with
+//     its version, and its row never expires. No other row expires until it is at or below compacted, where no change is read.
 
-// writeVersion also writes the value, unless that is nil. It returns the slot that had the version's place in the index, or 0.
-func (c *Copy) writeVersion(n name, row versionRow, value reference.Value) (displaced uint64) {
-	s := c.store
-	displaced = c.vacate(n.Link)
+// writeVersion also writes the value, unless that is nil.
+func (c *Copy) writeVersion(n name, row versionRow, value reference.Value, mark uint64) {
 	if value != nil {
 		c.set(rowValue, n.slot, value)
 	}
 	c.set(rowVersion, n.slot, row)
-	s.row = wire.AppendUint(s.row[:0], n.slot)
-	s.disk.Set(c.byRevision(n.Link), s.row)
+	c.index(c.byRevision(n.Link), n, mark)
+}
+
+// index writes a version's row in each index. That by revision has the given key.
+func (c *Copy) index(byRevision []byte, n name, mark uint64) {
+	s := c.store
+	if s.row = wire.AppendUint(s.row[:0], n.slot); mark != 0 {
+		s.row = wire.AppendUint(s.row, mark)
+	}
+	s.disk.Set(byRevision, s.row)
 	s.disk.Set(c.byKey(n.key, n.Revision), s.row)
-	return displaced
 }
 
-// vacate returns the slot that has a version's place. If that holds another version, no change is read from that revision any more.
-func (c *Copy) vacate(l reference.Link) (slot uint64) {
-	if slot = c.storedSlot(l); slot == 0 {
-		return 0
+// indexed returns the slot in a row of either index, and whether the row counts.
+func (c *Copy) indexed(revision uint64, row []byte) (slot uint64, counts bool) {
+	r := wire.NewReader(row)
+	if slot = r.Uint(); revision > c.fetchedClock {
+		return slot, true
 	}
-	if _, err := l.Open(versionRow(c.get(rowVersion, slot)).encoded()); err != nil {
-		c.compacted = max(c.compacted, l.Revision)
-		c.touch()
-	}
-	return slot
+	return slot, len(r.Rest()) > 0 && r.Uint() == c.tracing.mark
 }
 
-// writeRun stores a version that the copy has run, and frees what a fill that was given up has put in its place.
+// writeFetched stores a version that the copy lacks. Its rows do not count yet.
+func (c *Copy) writeFetched(f fetched) {
+	c.lastSlot++
+	c.fetchedClock, c.tracing = max(c.fetchedClock, f.link.Revision), tracing{}
+	c.touch()
+	c.writeVersion(name{f.link, f.key, c.lastSlot}, f.row, f.value, 0)
+}
+
+// writeRun stores a version that the copy has run. If a fill that was given up has brought it already, that one is freed.
 func (c *Copy) writeRun(v *version) {
-	c.store.row = v.appendRow(c.store.row[:0])
-	if slot := c.writeVersion(v.name, c.store.row, c.newValues[v.slot]); slot != 0 && v.Index <= c.fetchedTo {
-		c.remove(rowVersion, slot)
-		c.remove(rowValue, slot)
+	var mark uint64
+	if v.Revision <= c.fetchedClock {
+		if slot := c.verifiedSlot(v.Link); slot != 0 {
+			c.removeVersion(name{v.Link, v.key, slot})
+			c.remove(rowValue, slot)
+		}
+		mark = c.tracing.mark
 	}
+	c.store.row = v.appendRow(c.store.row[:0])
+	c.writeVersion(v.name, c.store.row, c.newValues[v.slot], mark)
 }
 
+// removeVersion needs no hash in the name.
 func (c *Copy) removeVersion(n name) {
+	s := c.store
 	c.remove(rowVersion, n.slot)
-	c.store.disk.Delete(c.byRevision(n.Link))
-	c.store.disk.Delete(c.byKey(n.key, n.Revision))
+	s.disk.Delete(c.byKey(n.key, n.Revision))
+	place := appendByRevision(nil, c.shard, n.Link)
+	if n.Revision > c.fetchedClock {
+		s.disk.Delete(place)
+		return
+	}
+	end := slices.Clone(place)
+	end[len(end)-1]++ // the last byte of a number is below 128
+	s.scan(place, end, func(key, row []byte) bool {
+		if slot, _ := c.indexed(n.Revision, row); slot == n.slot {
+			s.disk.Delete(key)
+		}
+		return true
+	})
 }
 
 // expire takes replaced versions one step on. It deletes their values first, and the rest of them later.
@@ -72,11 +102,18 @@ func (c *Copy) expire(q queue, g *garbage) (cost int) {
 		}
 		return cost + writeCost*len(g.versions)
 	}
-	links := make([]reference.Link, len(g.versions))
+	keys := make([][]byte, len(g.versions))
 	for i, n := range g.versions {
-		links[i], c.compacted = n.Link, max(c.compacted, n.Revision) // which only a false state root puts above the list's clock
+		if n.Revision > c.fetchedClock {
+			keys[i] = appendByRevision(nil, c.shard, n.Link)
+		} else { // a list has no hashes, and the place may be shared with another key
+			keys[i] = slices.Clone(c.byKey(n.key, n.Revision))
+		}
+		c.compacted = max(c.compacted, n.Revision)
 	}
-	for i, slot := range c.storedSlots(links) {
+	slots, err := readSlots(c.store.disk, keys)
+	c.store.fail(err)
+	for i, slot := range slots {
 		g.versions[i].slot = slot
 		c.remove(rowValue, slot)
 	}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"fmt"
 
 	"quayside.example/ledgerwatch/reference"
@@ -17,11 +16,10 @@ func (c *Copy) CheckIndex(versionOf func(reference.Link) []byte) (breach error) 
 		if err != nil || reference.RecordKey(v.Write.Key) != item.Key {
 			return true // no proof can rest on it
 		}
-		if _, slot := c.seekByKey(v.Write.Key, v.Revision, v.Revision); slot == 0 {
+		if c.store.get(c.byKey(v.Write.Key, v.Revision)) == nil {
 			breach = fmt.Errorf("the index by key lacks the record of %q", v.Write.Key)
 		}
-		filed := versionRow(c.get(rowVersion, c.storedSlot(record.Link()))).encoded()
-		if v.Revision > c.compacted && !bytes.Equal(filed, v.Append(nil)) {
+		if v.Revision > c.compacted && c.verifiedSlot(record.Link()) == 0 {
 			breach = fmt.Errorf("the index by revision lacks the record of %q", v.Write.Key)
 		}
 		return breach == nil

@@ -115,10 +115,10 @@ func (w *walker) visitByTrie(key []byte) {
 }
 
 // linkOf returns the link to a key's version at the query's revision, which is zero if it had none yet.
-// Among versions that have not been vetted it follows the key's chain, unless that is long.
+// Among versions that have not been traced it follows the key's chain, unless that is long.
 func (w *walker) linkOf(key []byte) reference.Link {
 	through := w.Query.Through
-	link := w.indexedLink(key, max(through, w.vetted()))
+	link := w.indexedLink(key, max(through, w.traced()))
 	for steps := 0; link.Revision > through && !w.lacks; steps++ {
 		if steps == seekAfter {
 			w.lacks = !w.believes(through)

@@ -157,9 +157,8 @@ func (c *Copy) takeReplaced(p *pieces, l reference.Link, withValue bool) bool {
 	if !ok {
 		return false
 	}
-	c.distrust(l.Revision, c.fetchedClock)
 	c.fetchedClock = max(c.fetchedClock, l.Revision) // even if this copy has run it: that it was replaced is another's word
-	if c.storedSlot(l) == 0 {
+	if c.verifiedSlot(l) == 0 {
 		c.writeFetched(f)
 	}
 	return true

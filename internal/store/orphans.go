@@ -59,7 +59,7 @@ func (s *OrphanSearch) note(row versionRow) {
 	if err != nil || v.OfKey.Revision == 0 || v.OfKey.Revision > s.hole.Revision || v.Revision < s.copy.horizon().Versions {
 		return
 	}
-	if s.copy.storedSlot(v.OfKey) == 0 {
+	if s.copy.verifiedSlot(v.OfKey) == 0 {
 		s.lacking = append(s.lacking, orphan{v.OfKey, v.Revision})
 	}
 }
@@ -94,7 +94,7 @@ func (s *OrphanSearch) Take(reply []byte) (hasAny bool, _ error) {
 		}
 		if !ok {
 			s.lacking = append(s.lacking, o)
-		} else if hasAny = true; c.storedSlot(o.link) == 0 {
+		} else if hasAny = true; c.verifiedSlot(o.link) == 0 {
 			c.writeFetched(f)
 			replaced.add(o.link, f.key, o.by)
 			s.note(f.row)

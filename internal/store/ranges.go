@@ -47,7 +47,7 @@ const (
 )
 
 // Walk returns an extract, and its rows if the walk asks for any. The query's revision must be [Copy.Settled] and not
-// [Copy.Compacted]. It fails if the copy has yet to fetch or vet something that it needs.
+// [Copy.Compacted]. It fails if the copy has yet to fetch or trace something that it needs.
 func (c *Copy) Walk(walk Walk) (x evidence.Extract, rows []reference.Row, ok bool) {
 	w := &walker{Walk: walk, Copy: c, extract: evidence.Extract{Start: walk.Start}}
 	if !c.openMachine() {
@@ -221,13 +221,14 @@ func (w *walker) walkChanges() {
 			add(recent[0])
 		}
 	}
-	if after < uint64(w.stored.clock) {
+	if after < max(uint64(w.stored.clock), w.fetchedClock) {
 		prefix := slices.Clip(w.prefix(rowByRevision))
-		w.store.scan(numbered(prefix, after+1), numbered(prefix, w.Query.Through+1), func(row, slot []byte) bool {
-			v := &version{name: name{Link: reference.Link{Revision: binary.BigEndian.Uint64(row[len(prefix):])}}}
-			v.slot, _ = binary.Uvarint(slot)
-			addRecent(v.Revision)
-			add(v)
+		w.store.scan(numbered(prefix, after+1), numbered(prefix, w.Query.Through+1), func(key, row []byte) bool {
+			revision := binary.BigEndian.Uint64(key[len(prefix):])
+			if slot, counts := w.indexed(revision, row); counts {
+				addRecent(revision)
+				add(&version{name: name{Link: reference.Link{Revision: revision}, slot: slot}})
+			}
 			return !w.hasEnded()
 		})
 	}
@@ -235,7 +236,7 @@ func (w *walker) walkChanges() {
 	w.visitChanges(together)
 }
 
-// visitChanges takes the versions of some whole revisions, in order. A fill that was given up may have stored one that is also in memory.
+// visitChanges takes the versions of some whole revisions, in order.
 func (w *walker) visitChanges(versions []*version) {
 	if w.hasEnded() {
 		return
@@ -244,7 +245,6 @@ func (w *walker) visitChanges(versions []*version) {
 	slices.SortFunc(list, func(a, b *opened) int {
 		return cmp.Or(cmp.Compare(a.Record.Revision, b.Record.Revision), bytes.Compare(a.Key, b.Key))
 	})
-	list = slices.CompactFunc(list, func(a, b *opened) bool { return a.Record.Revision == b.Record.Revision && bytes.Equal(a.Key, b.Key) })
 	values := w.readTogether(rowValue, len(list), func(i int) (uint64, bool) { return list[i].slot, list[i].Key != nil })
 	for i, v := range list {
 		if position := w.Query.Position(v.Key, v.Record.Revision); position >= w.Start && w.enter(position) {

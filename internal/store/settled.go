@@ -71,14 +71,6 @@ func (c *Copy) noteExpiry(w versionsWant) {
 	}
 }
 
-// distrust has nothing read below the revision of a version that was not run here, if that is above the clock of the records which were
-// fetched. It is of a ledger that was given up, or of a false state root, and a claim that rested on it could convict this server.
-func (c *Copy) distrust(revision, clock uint64) {
-	if revision > clock {
-		c.compacted = max(c.compacted, revision)
-	}
-}
-
 // FirstChange returns the revision of a change in memory that a query would pick, or 0. That need not be final.
 func (c *Copy) FirstChange(q *reference.Query) uint64 {
 	for _, v := range (&walker{Walk: Walk{Query: q}, Copy: c}).unstored(q.After) {

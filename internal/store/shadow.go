@@ -20,7 +20,7 @@ func (c *Copy) Shadow() *Shadow {
 	view := c.store.disk.Older()
 	s := newStore(disk.ReadOnly(view), c.store.checker, shadowCacheBytes)
 	// It knows no checkpoint but by its row, which is written after all its nodes and versions.
-	return &Shadow{&Copy{store: s, shard: c.shard, state: state{line: slices.Clone(c.line), oldest: c.oldest}}, view}
+	return &Shadow{&Copy{store: s, shard: c.shard, state: state{line: slices.Clone(c.line), oldest: c.oldest, fetchedClock: c.fetchedClock}}, view}
 }
 
 // Use calls supply, which may call only [Copy.Supply] and [Copy.Find]. It reports whether those found all that they

@@ -98,7 +98,7 @@ func (s *Store) EndBatch() {
 	s.changed = s.changed[:0]
 }
 
-// Maintain takes a bounded step of freeing garbage, and of vetting fetched versions. Call it each 50 ms.
+// Maintain takes a bounded step of freeing garbage, and of tracing fetched versions. Call it each 50 ms.
 func (s *Store) Maintain(now reference.Time) {
 	budget := stepCost
 	for range s.copies {
@@ -109,7 +109,7 @@ func (s *Store) Maintain(now reference.Time) {
 		c := s.copies[s.turn]
 		budget -= c.storeFinalSegments()
 		budget -= c.sweep(now, budget)
-		budget -= c.vetWithin(budget)
+		budget -= c.traceWithin(budget)
 	}
 }
 

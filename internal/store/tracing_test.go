@@ -101,7 +101,7 @@ func TestAFetchedVersionInThePlaceOfOneThatWasRunFramesNobody(t *testing.T) {
 }
 
 // K11. However little time its walks get, a copy that has filled from a true root comes to serve all of its past.
-func TestACopyThatHasFilledServesOldRevisionsOnceItHasVettedThem(t *testing.T) {
+func TestACopyThatHasFilledServesOldRevisionsOnceItHasTracedThem(t *testing.T) {
 	p := newPlotUnder(t, charter.FourthRules)
 	first := must(reference.ParseRecord(p.put(p.key, "first")))
 	for range deep {
@@ -118,7 +118,7 @@ func TestACopyThatHasFilledServesOldRevisionsOnceItHasVettedThem(t *testing.T) {
 		p.settle()
 		walk := store.Walk{Query: &q, Stop: reference.EndOfKeys, Lines: evidence.MaxLines, IsLate: func() bool { return true }}
 		if _, _, ok := p.honest.Walk(walk); ok {
-			t.Error("a walk with no time has vetted everything")
+			t.Error("a walk with no time has traced everything")
 		}
 		p.honest.tidy()
 		if x, _, ok := p.honest.Walk(walk); !ok || len(x.Lines) != lines && x.End == reference.EndOfKeys {
