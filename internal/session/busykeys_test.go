@@ -77,7 +77,7 @@ func TestAGetIsNotStaleAfterAStepIsSentAgain(t *testing.T) {
 	b.do(put(string(own.Key), "0"))
 	b.carry(b.foreign(nil, own, b.add(2, 0)), 0, 0)
 	waiting := b.foreign([]reference.Comparison{{Key: b.add(0, 0).Key, Relation: reference.Greater}}, own)
-	b.carry(waiting, 0, 0)
+	b.decide(waiting, 0)
 	finishSeen := b.pay(-10, 0)
 	b.carry(waiting, 0, 0)
 	reading := b.start(get(b.key(0, "account")))

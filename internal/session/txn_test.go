@@ -117,17 +117,48 @@ func TestPaymentsShareAnAccountWithNoSecondAttempt(t *testing.T) {
 	}
 }
 
-func TestALonePaymentTakesThreeRounds(t *testing.T) {
-	b, rounds := newBank(t, 3), 0
-	var waiting []frame.Call
-	b.onCalls(func(_ charter.ID, calls []frame.Call) bool { waiting = append(waiting, calls...); return true })
-	o := b.begin(b.payment(2, "pay"))
-	for b.settle(); len(waiting) > 0; b.settle() {
-		b.serveCalls(b.members(2)[0], waiting)
-		waiting, rounds = nil, rounds+1
+// payInTwoRounds returns a payment whose caller has been answered, and the steps that are still to reach its shards.
+func (b *bank) payInTwoRounds() (o *txnOutcome, untold []frame.Call) {
+	watch := b.script
+	b.onCalls(func(_ charter.ID, calls []frame.Call) bool { untold = append(untold, calls...); return true })
+	o = b.begin(b.payment(2, "pay"))
+	for range 2 {
+		b.settle()
+		round := untold
+		untold = nil
+		b.serveCalls(b.members(2)[0], round)
 	}
-	if b.end(o, nil); rounds != 3 {
-		t.Errorf("it took %d rounds", rounds)
+	if b.settle(); !o.ended {
+		b.tb.Fatal("the payment has not been answered after two rounds")
+	}
+	b.script = watch
+	return b.end(o, nil), untold
+}
+
+func TestAGetAfterAPaymentWaitsUntilItsShardHasHeard(t *testing.T) {
+	b := newBank(t, 3)
+	_, untold := b.payInTwoRounds()
+	reading := b.start(get(b.key(1, "account")))
+	if b.run(100 * time.Millisecond); reading.ended || !b.s.HasUntoldShards() {
+		t.Fatalf("the get has given %+v before its shard heard of the payment", reading)
+	}
+	b.serveCalls(b.members(2)[0], untold)
+	if got := b.wait(reading, nil).Value; string(got) != "101" || b.s.HasUntoldShards() {
+		t.Errorf("the get gives %s", got)
+	}
+	b.expectBalances("99", "101")
+}
+
+func TestAnAnsweredPaymentEndsOnlyOnceIfAShardNeverHears(t *testing.T) {
+	for _, closes := range []bool{false, true} {
+		b := newBank(t, 3)
+		b.payInTwoRounds()
+		if b.stalled[1] = true; closes {
+			b.s.Abandon()
+		}
+		if b.run(2 * timeout); b.s.UnderWay() != 0 || b.s.HasUntoldShards() {
+			t.Errorf("closed: %t; %d calls are left under way", closes, b.s.UnderWay())
+		}
 	}
 }
 
@@ -158,10 +189,10 @@ func (b *bank) payEachTick(offered, ticks, stepTicks int) (took []time.Duration)
 	return took
 }
 
-func TestManyPaymentsTakeAFourthRoundOnlyIfAnswersAreSlow(t *testing.T) {
-	for stepTicks, rounds := range map[int]int{2: 3, 4: 4} {
+func TestManyPaymentsTakeTwoRounds(t *testing.T) {
+	for _, stepTicks := range []int{2, 4} {
 		took := newRichBank(t).payEachTick(16, 40*stepTicks, stepTicks)
-		if last, want := took[len(took)-1], time.Duration(rounds*stepTicks)*session.TickEvery; last != want {
+		if last, want := took[len(took)-1], time.Duration(2*stepTicks)*session.TickEvery; last != want {
 			t.Errorf("with steps of %d ticks a payment took %v, and should take %v", stepTicks, last, want)
 		}
 	}
@@ -236,7 +267,7 @@ func TestAStalledRecordHoldsNoAccount(t *testing.T) {
 	if took := b.do(put(b.key(0, "account"), "7")).took; took > 0 {
 		t.Errorf("a put of the account waited for %v", took)
 	}
-	b.end(sent, session.ErrUnknown)
+	b.end(sent, session.ErrRefused)
 	b.end(unsent, session.ErrRefused)
 	b.expectBalances("7", "101")
 }
@@ -285,7 +316,7 @@ func TestAClientWithAWrongClockStillPays(t *testing.T) {
 func TestATransactionThatNeverGetsItsLockIsRefused(t *testing.T) {
 	b := newBank(t, 3)
 	b.stalled[2] = true
-	b.begin(session.Txn{Then: []session.Action{{Kind: reference.Delete, Key: b.add(1, 0).Key}, {Kind: reference.Delete, Key: b.add(2, 0).Key}}})
+	b.begin(session.Txn{Then: []session.Action{{Kind: reference.Delete, Key: b.add(2, 0).Key}, {Kind: reference.Delete, Key: b.add(1, 0).Key}}}) // shard 2 decides
 	b.settle()
 	b.end(b.begin(session.Txn{Then: []session.Action{b.add(0, -1), b.add(1, 1)}}), session.ErrRefused)
 }
