@@ -21,6 +21,7 @@ import (
 	"quayside.example/ledgerwatch/internal/member"
 	"quayside.example/ledgerwatch/internal/recovery/salvage"
 	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // A scene is a union with one shard. Its home is a, b and c.
@@ -400,6 +401,31 @@ func loseCouncil(t *testing.T, survivors func(*scene) []string) {
 	s.succeed(manifests)
 	s.expect("early", true)
 	s.expect("late", true)
+}
+
+func TestASuccessorStartsAboveRevisionsThatAreAheadOfEveryClock(t *testing.T) {
+	s := newScene(t, 4, 4)
+	s.Amend(charter.Change{Kind: charter.SetTerm, Name: "start", Term: time.Now().Add(time.Hour).UTC().Format(time.RFC3339)})
+	start, before := reference.TimeOf(s.Charter.StartOfTime()), uint64(0)
+	for before < uint64(start)+uint64(3*time.Second) { // so that the old start is not enough
+		before = s.put("kept")
+	}
+	s.wipe(s.councillors()...)
+	var manifests []*backup.Manifest
+	s.Stop("s1", "s2", "s3", "s4")
+	for _, name := range []string{s.a, s.b, s.c} {
+		m, err := backup.Describe(s.DataDir(name), filepath.Join(t.TempDir(), name))
+		s.must(err)
+		manifests = append(manifests, m)
+	}
+	s.succeed(manifests)
+	if start := reference.TimeOf(s.Charter.StartOfTime()); uint64(start) <= before {
+		t.Fatalf("the successor starts %v below a revision", reference.Time(before).Sub(start))
+	}
+	s.expect("kept", true)
+	if next := s.put("new"); next <= before {
+		t.Fatalf("revision %d follows %d", next, before)
+	}
 }
 
 func TestASuccessorServesFromOneBackup(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/epoch/epochtest"
+	"quayside.example/ledgerwatch/internal/clock"
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/council"
 	"quayside.example/ledgerwatch/internal/council/counciltest"
@@ -56,12 +57,13 @@ type union struct {
 	seats   []*seat
 	servers map[charter.ID]*transport.Transport
 
-	mu      sync.Mutex
-	changed chan struct{}
-	present []uint64 // by shard
-	epochs  map[[2]uint64]epoch.Epoch
-	roots   map[uint64]wire.Hash
-	polled  map[charter.ID]*frame.Decisions
+	mu       sync.Mutex
+	changed  chan struct{}
+	present  []uint64 // by shard
+	epochs   map[[2]uint64]epoch.Epoch
+	roots    map[uint64]wire.Hash
+	polled   map[charter.ID]*frame.Decisions
+	hearTime func(from charter.ID, reply clock.Reply)
 }
 
 type seat struct {
@@ -86,6 +88,7 @@ func newUnion(t *testing.T, firms, shards int) *union {
 		epochs: map[[2]uint64]epoch.Epoch{}, roots: map[uint64]wire.Hash{}, polled: map[charter.ID]*frame.Decisions{},
 	}
 	c, keys := chartertest.New(firms, firms, 0, shards, func(d *charter.Draft) {
+		d.Rules = charter.FifthRules
 		for i := range firms {
 			d.Servers[i].Address = address(t)
 			d.Councillors[i].Address, d.Councillors[i].Key = address(t), u.newSeat()
@@ -166,6 +169,12 @@ func (u *union) killAll() {
 
 func (u *union) receive(from transport.Peer, _ transport.Lane, b []byte) {
 	f, err := frame.Decode(u.checker, from.Member, b)
+	if told, ok := f.(*frame.Time); ok {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.hearTime(from.Member, told.Reply)
+		return
+	}
 	d, ok := f.(*frame.Decisions)
 	if !ok {
 		u.t.Errorf("a councillor sent %+v, %v", f, err)

@@ -17,6 +17,8 @@ type Remains struct {
 	// Receipt is the proof, for [ranking.OpenRank], of the newest final point at which the disk can work out the records.
 	Receipt []byte `json:"receipt,omitempty"`
 	Vouched
+	// Clock is about how far the shard's revisions have got. It is only this server's word.
+	Clock reference.Time `json:"clock,string,omitempty"`
 	// Beyond is its newest receipt, if it lacks the records there. Another disk may have those from which its ledger leads on.
 	Beyond []byte `json:"beyond,omitempty"`
 	// Stretches are the parts of its ledger that have no gap, in order. Each is the point before its first entry, and then a trail:
@@ -55,7 +57,7 @@ func Survey(owners []charter.ID, past Past, s charter.Shard, c *store.Copy, save
 	if err != nil {
 		return r, err
 	}
-	r.Receipt = held(c, w.epoch)
+	r.Receipt, r.Clock = held(c, w.epoch), c.LastDated()
 	if w.epoch.Number > 0 {
 		r.Epoch = w.epoch.Append(nil)
 	}

@@ -1,0 +1,48 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// revisionsLead is more than an entry's revisions can lie above its time.
+const revisionsLead = 100 * time.Millisecond
+
+// startAbove has a successor's time start above the revisions on every copy, of which its new councillors know nothing.
+// Those may be ahead of every wall clock. The start is a change of its own, so that the firms see it before they sign.
+func (p *Plan) startAbove(manifests []*Manifest, successor *charter.Charter) error {
+	if successor.AwaitsUpgrade() { // its switch to later rules will read the shards' clocks
+		return nil
+	}
+	start := successor.StartOfTime()
+	for _, m := range manifests {
+		clock := m.clock()
+		if clock == 0 && p.Needed[m] != nil && p.Predecessor.AwaitsUpgrade() {
+			return fmt.Errorf("the copy of %.64q does not say how far its revisions have got: found the successor first, and then amend its rules", m.Server)
+		}
+		if highest := min(clock, reference.EndOfTime).Wall().Add(revisionsLead); clock != 0 && highest.After(start) {
+			start, p.Ahead = highest, m
+		}
+	}
+	if p.Ahead == nil {
+		return nil
+	}
+	term := start.UTC().Add(time.Second).Format(time.RFC3339)
+	p.Amendment.Changes = append(slices.Clip(p.Amendment.Changes), charter.Change{Kind: charter.SetTerm, Name: "start", Term: term})
+	if _, err := p.Predecessor.Preview(p.Amendment); err != nil {
+		return fmt.Errorf("the copy of %.64q says that its revisions have reached %s, so leave it out: %w", p.Ahead.Server, term, err)
+	}
+	return nil
+}
+
+// clock returns the highest of the copy's shards' clocks, or 0 if the manifest has none.
+func (m *Manifest) clock() (highest reference.Time) {
+	for _, remains := range m.Shards {
+		highest = max(highest, remains.Clock)
+	}
+	return highest
+}
