@@ -41,8 +41,12 @@ A leader with slow polls likewise delays its shards. So polls must bypass all qu
 - The reserve has its own file and lock, so that no poll waits for agreement or for the table's sync.
 - A councillor promises nothing until it has heard a quorum. So a new union starts at the wall clocks' time without first outwaiting a promise of zero, and an old disk catches up.
 - The model changes lists one at a time, but amendments can overlap. So a councillor joins even an outdated list, only to leave it.
-- A handover stalls if an amendment replaces councillors that are gone, and fewer than five remain. A later `set-term start` ends that.
+- A handover needs five old councillors, so an amendment is refused unless that many can keep running. If they die afterwards, a later `set-term start` ends the stall.
+- A refusal can show a write too: "this idempotency key is taken" did so before that write's revision had passed. It now waits as a result does.
+- Polls are rationed by connection. By key or by firm, one firm's honest gateways could have starved each other of the time.
 - Reading `CLOCK_MONOTONIC_RAW` takes a system call: 154 ns, against 38 ns for Go's timer.
+
+[Where the time starts](the-start-of-time.md) is a decision of its own.
 
 ## Not checked
 

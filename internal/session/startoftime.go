@@ -63,6 +63,7 @@ func (t *TimeCheck) Step() (isOver bool, err error) {
 	}
 	switch {
 	case reference.TimeOf(t.next.StartOfTime()) > above || t.isSwitch() && t.s.earliest() > above:
+		t.warnOfSilent()
 		return true, nil
 	case !t.isSwitch():
 		return true, fmt.Errorf("%w: shards may have given revisions up to %s: give a start that is later than that, and than the moment of publishing", ErrRefused, above.Wall().Format(time.RFC3339))
@@ -74,6 +75,18 @@ func (t *TimeCheck) Step() (isOver bool, err error) {
 	}
 	return false, fmt.Errorf("%w: the union's time has yet to pass %s, which the shards have reached: start the councillors, see `ledgerwatch status`, and publish again",
 		ErrRefused, above.Wall().Format(time.RFC3339))
+}
+
+func (t *TimeCheck) warnOfSilent() {
+	var silent []charter.Shard
+	for shard, state := range t.states {
+		if state != clockKnown {
+			silent = append(silent, charter.Shard(shard))
+		}
+	}
+	if silent != nil {
+		t.s.logger.Warn("these shards have not told their clocks; if one is ahead when it serves again, `ledgerwatch status` says so", "shards", silent)
+	}
 }
 
 func (t *TimeCheck) askShards() {
