@@ -13,7 +13,11 @@ import (
 // Defence: only the rogue's own call or entry waits. There is no tolerance, since the rogue could delay everybody by that much.
 
 // Latest returns the upper end of the server's interval of the union's time, or 0 if it has none.
+// It has none before the union is upgraded, so it dates no entry and stamps no seal.
 func (s *Server) Latest() reference.Time {
+	if s.Checker.Charter().AwaitsUpgrade() {
+		return 0
+	}
 	latest, ok := s.Clock.Latest(s.Now())
 	if ok {
 		s.lastLatest = latest

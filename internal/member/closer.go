@@ -181,6 +181,9 @@ func (c *closer) mayTake(entries []*reference.Entry) bool {
 	if len(entries) == 0 || entries[0].Index <= c.floor() || !m.copy.Has(entries[0].Before()) {
 		return false
 	}
+	if m.follower != nil && m.follower.runsUnderOlderRules(entries...) {
+		return false
+	}
 	size := 0
 	for _, e := range entries {
 		if size += fetch.Weight(e); !m.mayTake(e) {

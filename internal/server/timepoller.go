@@ -32,7 +32,7 @@ func newTimePoller(n *Node) *timePoller {
 
 func (t *timePoller) tick(now time.Duration) {
 	frame.PollTime(t.reader, now, t.n.setup.Send)
-	if t.n.shared.Latest() != 0 {
+	if t.n.shared.Latest() != 0 || t.n.charter().AwaitsUpgrade() {
 		if t.warnAt != 0 {
 			t.n.setup.Logger.Info("this server has the union's time again", "after", now-t.hadTimeAt)
 		}
@@ -95,13 +95,8 @@ func (t *timePoller) setAlarm() {
 	}
 }
 
-// stamp returns what the next seal says of the time. Seals under earlier rules have no stamp, so that the firms can still go back.
-func (t *timePoller) stamp() uint64 {
-	if t.n.charter().Rules() < charter.FifthRules {
-		return 0
-	}
-	return uint64(t.n.shared.Latest())
-}
+// stamp returns what the next seal says of the time.
+func (t *timePoller) stamp() uint64 { return uint64(t.n.shared.Latest()) }
 
 func (h host) StepAt(s charter.Shard, at time.Duration) {
 	t, sh := h.n.time, h.n.shards.byShard[s]

@@ -132,13 +132,16 @@ func renege(r *Rogue) conduct {
 
 // longerLedger gives each closing a ledger with one more entry, which it supplies. By turns that entry has
 // a time far ahead, an invented charter, an invented era, or nothing wrong with it but that nobody has seen it.
-func longerLedger(r *Rogue) conduct {
+func longerLedger(r *Rogue) conduct { return r.lengthenLedgers(r.badEntry) }
+
+// lengthenLedgers has epochs closed, and reports and supplies a ledger that ends with one more entry.
+func (r *Rogue) lengthenLedgers(last func(in *epoch.Certified, after reference.Point) *reference.Entry) conduct {
 	tails := make([]*reference.Entry, len(r.seats))
 	c := r.quarrel()
 	c.say = rewrite(func(report *closing.Report) {
 		if s := &r.seats[report.Shard]; report.Is(closing.HasEnd) && s.epoch != nil {
 			if tail := tails[report.Shard]; tail == nil || tail.Before() != report.End {
-				tails[report.Shard] = r.badEntry(s.epoch, report.End)
+				tails[report.Shard] = last(s.epoch, report.End)
 			}
 			report.End, r.struck = tails[report.Shard].Point(), true
 		}

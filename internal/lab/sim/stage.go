@@ -134,6 +134,14 @@ func (s *Stage) Dictate(say func(to charter.ID, said epoch.Statement) epoch.Stat
 	p.do(func() { p.server.(*rogue.Rogue).Dictate(say) })
 }
 
+// Smuggle is [rogue.Rogue.Smuggle]. It returns what reports whether the rogue has tried.
+func (s *Stage) Smuggle(call *frame.Call, atClosing bool) (hasTried func() bool) {
+	p := s.process(s.w.storm.rogue)
+	r := p.server.(*rogue.Rogue)
+	p.do(func() { r.Smuggle(call, atClosing) })
+	return r.Struck
+}
+
 // Send sends any frame in the name of a member that runs.
 func (s *Stage) Send(from, to charter.ID, f frame.Frame) { s.process(from).Send(s.process(to).peer, f) }
 
