@@ -43,6 +43,7 @@ type scene struct {
 }
 
 // play runs a script with several seeds, each on a union that serves at home and has the key "k" with the value "old".
+// Under earlier rules it has no key.
 func play(t *testing.T, setting sim.Setting, script func(*scene), moreSeeds ...uint64) {
 	t.Parallel()
 	seeds := []uint64{0, 1}
@@ -73,8 +74,10 @@ func newScene(t *testing.T, seed uint64, setting sim.Setting) *scene {
 	s := &scene{T: t, Stage: sim.NewStage(seed, setting, storyOf(t)), seed: seed, setting: setting}
 	s.Wait(second)
 	s.awaitHome()
-	s.put(alice, "k", "old")
-	s.expect(bob, "k", "old")
+	if !s.Charter().AwaitsUpgrade() {
+		s.put(alice, "k", "old")
+		s.expect(bob, "k", "old")
+	}
 	s.Wait(2*second + time.Duration(seed)*7*moment) // so that the script meets the servers' timers in another phase
 	return s
 }

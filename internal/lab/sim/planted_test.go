@@ -24,7 +24,8 @@ const root = "../../.."
 type plant struct {
 	name       string
 	digit      int    // the last of the seeds that may notice it
-	scenario   string // or the test of package scenariotest that does
+	scenario   string // or the test that does
+	pkg        string // that has it
 	isPayments bool   // those seeds must make payments
 	isDeals    bool   // or deals
 	outside    string // a scenario of the check from outside that notices it too, if any
@@ -85,13 +86,18 @@ func TestPlantsFitTheSource(t *testing.T) { plantedSources(t) }
 // It is off by default, as it takes minutes. Turn it on after a change to the simulator (journal/third-simulator.md).
 func TestPlantedBugsAreNoticed(t *testing.T) {
 	needPlants(t)
-	lab, scenarios := buildPlanted(t, "./cmd/ledgerwatch-lab", "build"), buildPlanted(t, "./internal/lab/scenariotest", "test", "-c", "-vet=off")
+	lab, tests := buildPlanted(t, "./cmd/ledgerwatch-lab", "build"), map[string]string{}
+	for _, p := range plants {
+		if p.pkg != "" && tests[p.pkg] == "" {
+			tests[p.pkg] = buildPlanted(t, p.pkg, "test", "-c", "-vet=off")
+		}
+	}
 	for _, p := range plants {
 		t.Run(p.name, func(t *testing.T) {
 			if t.Parallel(); p.scenario == "" {
 				expectNoticed(t, lab, p)
 			} else {
-				expectAttack(t, scenarios, p)
+				expectAttack(t, tests[p.pkg], p)
 			}
 		})
 	}
@@ -140,7 +146,7 @@ func expectAttack(t *testing.T, program string, p plant) {
 		out, err := test.CombinedOutput()
 		return string(out), err
 	}
-	if out, err := run(""); err != nil {
+	if out, err := run(""); err != nil || !strings.Contains(out, "--- PASS") {
 		t.Fatalf("it fails without the plant: %v\n%s", err, out)
 	}
 	out, err := run(p.name)

@@ -1,20 +1,22 @@
 package sim_test
 
 const (
-	member     = "internal/member/member.go"
-	leader     = "internal/member/leader.go"
-	follower   = "internal/member/follower.go"
-	closer     = "internal/member/closer.go"
-	filler     = "internal/member/filler.go"
-	statements = "internal/outbox/statements.go"
-	answering  = "internal/member/direct.go"
-	asking     = "internal/session/direct.go"
-	answer     = "epoch/answer.go"
-	rows       = "internal/server/rows.go"
-	vouch      = "epoch/vouch.go"
-	successor  = "epoch/successor.go"
-	proposal   = "internal/closing/proposal.go"
-	baseRule   = "internal/closing/base.go"
+	member      = "internal/member/member.go"
+	leader      = "internal/member/leader.go"
+	follower    = "internal/member/follower.go"
+	closer      = "internal/member/closer.go"
+	filler      = "internal/member/filler.go"
+	statements  = "internal/outbox/statements.go"
+	answering   = "internal/member/direct.go"
+	asking      = "internal/session/direct.go"
+	answer      = "epoch/answer.go"
+	rows        = "internal/server/rows.go"
+	vouch       = "epoch/vouch.go"
+	successor   = "epoch/successor.go"
+	proposal    = "internal/closing/proposal.go"
+	clocks      = "internal/member/clocks.go"
+	sessionTime = "internal/session/time.go"
+	baseRule    = "internal/closing/base.go"
 )
 
 func without(rule string, digit int, edits ...edit) plant {
@@ -36,7 +38,12 @@ func (p plant) alsoIn(outside string) plant {
 }
 
 func aimed(rule, scenario string, edits ...edit) plant {
-	return plant{name: rule, scenario: scenario, edits: edits}
+	return plant{name: rule, scenario: scenario, pkg: "./internal/lab/scenariotest", edits: edits}
+}
+
+func (p plant) in(pkg string) plant {
+	p.pkg = pkg
+	return p
 }
 
 // Each plant takes out one rule, from every place that enforces it. Most have the names that package model gives them.
@@ -89,7 +96,7 @@ var plants = []plant{
 	undoing("W2012", 1, always("internal/comparing/memos.go", "«slices.ContainsFunc(slices.Collect(try.Keys), isLowest)»")).alsoIn("mixed-races"),
 	undoing("L2008", 0, never("reference/idempotency.go", "«h.clock.Sub(from) > longestStep»")).alsoIn("mixed-time"),
 	aimed("L2004", "TestARecoveryTearsNoPaymentBetweenOtherShards/paid1", never("reference/doubt.go", "«v.State == Forgotten && era != 0»")),
-	aimed("H2001", "TestTheCostOfEndingATransactionGrowsLinearlyWithItsShards", always("internal/member/ending.go", "«len(e.parts) <= fewShards»")),
+	aimed("H2001", "TestTheCostOfEndingATransactionGrowsLinearlyWithItsShards", never("internal/member/ending.go", "if «e.txn.HasDecider()» {")),
 	aimed("H2002", "TestAnUndecidedAddEndsThoughManyOlderOnesWaitForIt", before("internal/member/resolver.go", "r.endings = nil", "list = list[:min(len(list), 256)]")),
 	aimed("H2003", "TestLocksEndWhileNoMemberOfAShardIsAmongItsCandidates", before("internal/member/errands.go", "members := c.lane(shard).members", "return union.Candidates(shard)")),
 
@@ -114,9 +121,9 @@ var plants = []plant{
 	without("seal-of-seat", 2, before("internal/server/liaison.go", "if h.Seal.Server == n.shared.Self.Server &&",
 		"for i, newest := range n.rows.newest { if h.Seal.Number > newest && !n.shards.haveStarted() { n.disinherit(i) } }")),
 	without("seal-says-synced", 1,
-		before("internal/server/pinger.go", "current, unknown :=", "if b := n.batcher; len(b.waiting) == 0 && b.syncing == nil { ping.Newest = b.last.Revealed()[0].Head() }")),
+		before("internal/server/pinger.go", "seldom := often", "if b := n.batcher; len(b.waiting) == 0 && b.syncing == nil { often.Newest = b.last.Revealed()[0].Head() }")),
 	without("seal-with-nonce", 1, always(rows, "«s.Synced()»"),
-		before("internal/server/pinger.go", "current, unknown :=", "ping.Newest = n.batcher.last.Parcels[0].Head()")),
+		before("internal/server/pinger.go", "seldom := often", "often.Newest = n.batcher.last.Parcels[0].Head()")),
 
 	// Stand-ins, filling and deleting.
 	without("stand-in-tail", 9, before(filler, "f.reachBase(from)", "if m.copy.Head().Index < m.epoch.Base.Index { m.copy.Skip(m.epoch.Base); return }")),
@@ -164,6 +171,16 @@ var plants = []plant{
 	aimed("full-truncates", "TestAnAbsentMemberAndItsStandInHaveEveryWriteBetweenThem",
 		before(filler, "f.tidyAt = now + tickEvery", "m.copy.Truncate(reference.TimeOf(m.srv.Wall().Add(-limits.Retention)))"),
 		before("internal/store/roots.go", "limit := min(c.stored.Index,", "if c.stored.Index == 0 && c.final.Index > c.top().after.Index { c.top().after = c.final.Point; c.touch() }")),
-	aimed("era-entry", "TestNoRevisionComesAgainThoughEveryDiskAndClockHasGoneBack",
-		before("reference/machine.go", "h.era, h.clock = era,", "h.era = era; return")),
+
+	// The union's time.
+	aimed("own-number", "TestNoRevisionComesAgainThoughEveryDiskAndClockHasGoneBack", before("internal/clock/keeper.go", "return Reply{Ask: ask, State: k.record.State",
+		"at := reference.TimeOf(wall); return Reply{Ask: ask, State: k.record.State, List: max(k.record.List, 0), Number: at, Reserve: at + reference.Time(Span), Wall: at}")),
+	aimed("floor", "TestALeaderThatDatesEntriesEarlyBackdatesNoWrite",
+		before("reference/floors.go", "return q.Time", "return 0"), before(clocks, "if latest != 0 && highest <= latest {", "highest = 0")),
+	aimed("fresh-polls", "TestAThawedSessionTakesNoStaleSnapshot",
+		before(sessionTime, "s.addWait(&s.time.forLatest, r.wait(", "if latest, ok := s.latest(); ok { then(uint64(latest)); return }")).in("./internal/session"),
+	aimed("answer-waits", "TestWideIntervalsOnOneShardReorderNoWrite", always(sessionTime, "if «w.until <= uint64(s.earliest())» {")),
+	aimed("leader-waits", "TestAFloorInTheFutureDelaysNoOtherClient", always(clocks, "«latest != 0 && highest <= latest»")),
+	aimed("follower-waits", "TestALeaderThatDatesEntriesAheadTakesNoShardThere", always(clocks, "«highest <= timeless»")),
+	aimed("inherited", "TestASnapshotMissesNoWriteOfAShardThatWasAhead", never("internal/server/claims.go", "«a.Fresh»")),
 }

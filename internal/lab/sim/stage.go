@@ -208,7 +208,7 @@ func (s *Stage) SpendDisk(id charter.ID, d time.Duration) {
 // SetClock puts a machine's wall clock so far ahead of the true time. A server's is also its firm's councillor's.
 func (s *Stage) SetClock(id charter.ID, ahead time.Duration) { s.w.setClock(s.w.machines[id], ahead) }
 
-// Mislead has a server take the union's time to be so far behind, as only a faulty one can.
+// Mislead has a member take the union's time to be so far behind, or ahead if that is negative, as only a faulty one can.
 func (s *Stage) Mislead(id charter.ID, behind time.Duration) { s.w.machines[id].misledBy = behind }
 
 // Image returns a copy of all that a server has synced, which nothing marks as a copy.
