@@ -69,9 +69,6 @@ type Supply struct {
 	Stamp   uint64 // see [SeatStatus]. A refusal has none, and 0 is not sent
 }
 
-// stampFollows is no kind of frame, since in a [Bundle] the next part begins where a stamp would.
-const stampFollows = 0xff
-
 func (*Supply) kind() kind     { return kindSupply }
 func (f *Supply) isBulk() bool { return !f.Urgent }
 
@@ -86,19 +83,13 @@ func (f *Supply) size() int {
 func (f *Supply) append(b []byte, c *coder) []byte {
 	b = wire.AppendBool(wire.AppendUint(wire.AppendUint(b, f.Shard), f.ID), f.Urgent)
 	b = epoch.AppendExcuse(wire.AppendBytes(appendEntries(b, c, f.Entries), f.Bytes), f.Excuse)
-	if f.Stamp != 0 {
-		b = wire.AppendUint(append(b, stampFollows), f.Stamp)
-	}
-	return b
+	return wire.AppendUint(b, f.Stamp)
 }
 
 func (f *Supply) read(r *wire.Reader, c *coder) {
 	f.Shard, f.ID, f.Urgent = c.readShard(r), r.Uint(), r.Bool()
 	f.Entries = c.readEntries(r, MaxEntries)
 	f.Bytes, f.Excuse = r.Bytes(transport.MaxFrame), epoch.ReadExcuse(r)
-	if rest := r.Rest(); len(rest) > 0 && rest[0] == stampFollows {
-		r.Byte()
-		f.Stamp = r.Uint()
-	}
+	f.Stamp = r.Uint()
 	c.supplied = append(c.supplied, f.Entries...)
 }

@@ -99,7 +99,7 @@ func TestALieAboutAVersionFromBeforeTheEpochIsProven(t *testing.T) {
 	})
 }
 
-// convictUnbeknownToTheLeader has c prove a false claim of b's, while the leader can neither make nor read that proof, like an older program.
+// convictUnbeknownToTheLeader has c prove a false claim of b's, while the leader can neither make nor read that proof.
 func (s *scene) convictUnbeknownToTheLeader() {
 	s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
 		switch f.(type) {
