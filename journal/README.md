@@ -52,6 +52,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [proofs-from-signed-roots.md](proofs-from-signed-roots.md): the third design's proofs, three ways in which they could have framed a server, and what they leave to challenges.
 - [audits-from-outside.md](audits-from-outside.md): who may replay a ledger without holding it, and what paces spot checks.
 - [upgrades.md](upgrades.md): switching the rules of a running union, and changing its firms. *Partly superseded.*
+- [deleting-old-service.md](deleting-old-service.md): what went with service under rules 1 to 4, and what must stay for their data.
 
 **Shards, epochs and servers**
 
@@ -258,7 +259,7 @@ The manual lists [those that are open](../docs/known-issues.md).
 - [bug-l2500-repeats-across-the-switch.md](bug-l2500-repeats-across-the-switch.md): a repeat missed the memo of a copy that went by other rules, rights or programs.
 - [bug-l3000-a-restart-lets-a-shard-leap.md](bug-l3000-a-restart-lets-a-shard-leap.md): one restart handed a shard to three fast clocks.
 - [bug-l3002-half-of-the-clocks-slow.md](bug-l3002-half-of-the-clocks-slow.md): before rules 4, two slow firms of four or five let repeats pay twice.
-- [bug-a2763-a-proven-claimer-keeps-its-seat.md](bug-a2763-a-proven-claimer-keeps-its-seat.md): an older program cannot read the proof of a false claim (open).
+- [bug-a2763-a-proven-claimer-keeps-its-seat.md](bug-a2763-a-proven-claimer-keeps-its-seat.md): an older program cannot read the proof of a false claim. Ended with service beside one.
 - [bug-h3180-a-first-transaction-is-late.md](bug-h3180-a-first-transaction-is-late.md): a new union served before it knew the time.
 - [bug-w3181-a-restore-while-revisions-are-ahead.md](bug-w3181-a-restore-while-revisions-are-ahead.md): a `recover` lapses by clocks, and not by revisions.
 - [bug-w3400-a-leader-holds-its-clock-back.md](bug-w3400-a-leader-holds-its-clock-back.md): open: a rogue leader puts a payment before an earlier add
@@ -281,9 +282,9 @@ The manual lists [those that are open](../docs/known-issues.md).
 - [bug-w3421-another-records-memo.md](bug-w3421-another-records-memo.md): a repeat took another record's memo for an old gateway's.
 - [bug-w3422-a-txn-put-a-reserved-key.md](bug-w3422-a-txn-put-a-reserved-key.md): an etcd Txn could put a key that listings hide.
 - [bug-w3425-denied-in-another-form.md](bug-w3425-denied-in-another-form.md): without rights, a repeat in another form or through another client heard "no effect".
-- [bug-h3423-what-chains-refuse.md](bug-h3423-what-chains-refuse.md): open: before rules 4, a chain of memos refuses two kinds of good call.
+- [bug-h3423-what-chains-refuse.md](bug-h3423-what-chains-refuse.md): before rules 4, a chain of memos refused two kinds of good call.
 - [bug-h3480-locks-that-outlast-a-wait.md](bug-h3480-locks-that-outlast-a-wait.md): open: a rogue's overlapping locks keep payments out if each outlasts an attempt.
-- [bug-h3363-the-bound-on-blind-credits.md](bug-h3363-the-bound-on-blind-credits.md): open: before rules 4, honest credits meet the bound that hides a balance.
+- [bug-h3363-the-bound-on-blind-credits.md](bug-h3363-the-bound-on-blind-credits.md): before rules 4, honest credits met the bound that hid a balance.
 - [bug-l3427-a-guard-from-before-the-restore.md](bug-l3427-a-guard-from-before-the-restore.md): a client that had not heard of a restore let a guard on a lost version hold.
 - [bug-h3541-freed-keys-fill-a-shard.md](bug-h3541-freed-keys-fill-a-shard.md): freed keys used up a healthy shard's locks.
 - [bug-l3540-a-takeover-undid-a-newer-import.md](bug-l3540-a-takeover-undid-a-newer-import.md): older changes took over what a newer trial had imported.

@@ -1,6 +1,6 @@
 # H3363: honest credits meet the bound that hides a balance
 
-> **Current.** Open under rules 1 to 3. The fix of [A2221](bug-a2221-balance-read-by-overflow.md) caused it, and stays, as that bug was worse.
+> **Current.** It ended when [service under earlier rules did](deleting-old-service.md).
 
 **Found by** an independent, model-run test of that fix.
 

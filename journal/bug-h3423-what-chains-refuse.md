@@ -1,6 +1,6 @@
 # H3423, W3424: before rules 4, a chain of memos refuses good calls
 
-> **Current.** Open under rules 1 to 3.
+> **Current.** It ended when [service under earlier rules did](deleting-old-service.md).
 
 **Found by** an independent, model-run test of clients and connectors.
 

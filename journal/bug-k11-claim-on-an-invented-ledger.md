@@ -25,7 +25,7 @@ Nor can an older program read the new proof, so it goes on trusting the rogue, w
 A process answered for old versions only from a root that it had signed in that epoch. So a rogue that claimed as a fresh incarnation answered for none.
 The reason was that an honest server may have had them from two colluders.
 
-**Fix.** Under rules 4 a claim answers for the whole chain behind its root. An honest server [vets](../internal/store/vetting.go) fetched versions before it claims from them, and declines meanwhile.
+**Fix.** Under rules 4 a claim answers for the whole chain behind its root. An honest server vets fetched versions before it claims from them, and declines meanwhile.
 A listing just follows a key's chain, if that has under 64 steps. Before rules 4 the signer may be 13fd760d, which vets nothing, so the old rule stands.
 
 | Tried | Result |
