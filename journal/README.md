@@ -262,7 +262,7 @@ The manual lists [those that are open](../docs/known-issues.md).
 - [bug-a2763-a-proven-claimer-keeps-its-seat.md](bug-a2763-a-proven-claimer-keeps-its-seat.md): an older program cannot read the proof of a false claim. Ended with service beside one.
 - [bug-h3180-a-first-transaction-is-late.md](bug-h3180-a-first-transaction-is-late.md): a new union served before it knew the time.
 - [bug-w3181-a-restore-while-revisions-are-ahead.md](bug-w3181-a-restore-while-revisions-are-ahead.md): a `recover` lapses by clocks, and not by revisions.
-- [bug-w3400-a-leader-holds-its-clock-back.md](bug-w3400-a-leader-holds-its-clock-back.md): open: a rogue leader puts a payment before an earlier add
+- [bug-w3400-a-leader-holds-its-clock-back.md](bug-w3400-a-leader-holds-its-clock-back.md): a rogue leader put a payment before an earlier add
 - [bug-h3562-status-hides-waiting-writes.md](bug-h3562-status-hides-waiting-writes.md): the status warns while writes wait for the time
 - [bug-w3564-a-second-restart-forgets.md](bug-w3564-a-second-restart-forgets.md): the disk must keep the used time
 - [bug-w2621-two-fast-clocks.md](bug-w2621-two-fast-clocks.md): two fast clocks put a shard's writes after later ones.

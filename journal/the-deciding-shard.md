@@ -33,6 +33,14 @@ The signed body names a key, and that key's shard decides. A key is named, and n
 - A shard prepares only once its clock has reached the body's birth. The birth does not raise the clock, so a rogue gateway gains nothing by a late one.
 - A body with no decider is never prepared under rules 5. One that was prepared before ends by its votes. Idempotency records stay on the shard of the lowest key, so old keys still stop repeats.
 
+## The gateway
+
+- It answers at the decider's receipt, and tells the others afterwards. It used to wait until every shard's clock had reached the revision, so that the caller's next add got a higher one. The next birth now does that, since no answer leaves before its revision has passed.
+- A client that is closed first waits up to a second for those steps. Otherwise each command would leave keys locked until the deadline.
+- It asks the decider once the deadline has passed. With all shards prepared at once, a stalled record would otherwise hold the payer until the servers stepped in, and leave the caller in doubt.
+- The deadline now bounds the decision too. With the old life of eight usual latencies, 256 attempts were aborted beside 1,139 payments in the test of an overloaded account, and five ended in doubt.
+  A life is now at least twice what the last transaction took, and a retry that has lost its time in a queue is refused. That made 1,373 payments, and none in doubt.
+
 ## What failed
 
 **"Only the decider needs reports before it forgets."** That holds while no ledger is lost, and the model, which had no restores beside a decider, passed it.

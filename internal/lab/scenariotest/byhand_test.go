@@ -42,18 +42,29 @@ func (s *wideScene) signed(t reference.Txn) *reference.Txn {
 	return &t
 }
 
-// carry has a shard prepare some transactions, each with the receipt of its number if there is one. It returns the receipts of their votes.
-func (s *wideScene) carry(shard charter.Shard, txns []*reference.Txn, receipts []reference.Receipt) []reference.Receipt {
+// carry has a shard prepare some transactions, each with the receipt of its number in each list. It returns the receipts of their votes.
+func (s *wideScene) carry(shard charter.Shard, txns []*reference.Txn, lists ...[]reference.Receipt) []reference.Receipt {
 	s.Helper()
 	var calls []frame.Call
 	for i, t := range txns {
-		q, _ := t.Prepare(s.Charter(), shard, nil, receipts[min(i, len(receipts)):min(i+1, len(receipts))]...)
+		var receipts []reference.Receipt
+		for _, list := range lists {
+			receipts = append(receipts, list[min(i, len(list)):min(i+1, len(list))]...)
+		}
+		q, _ := t.Prepare(s.Charter(), shard, nil, receipts...)
 		calls = append(calls, frame.Call{Request: q, Shard: shard})
 	}
 	s.votes = nil
 	s.Send(alice, s.Charter().Home(shard)[0], &frame.Requests{Calls: calls})
 	s.await("the shard has voted", second, func() bool { return len(s.votes) >= len(txns) })
 	return s.votes
+}
+
+// decide has the one decider of some transactions prepare them, and brings it its own votes with the other shard's. It returns the outcomes.
+func (s *wideScene) decide(txns []*reference.Txn, votes []reference.Receipt) []reference.Receipt {
+	s.Helper()
+	decider := txns[0].Decider(s.Charter())
+	return s.carry(decider, txns, votes, s.carry(decider, txns))
 }
 
 // noteVotes keeps the receipts in a frame that goes to Alice.
