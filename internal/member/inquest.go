@@ -14,6 +14,7 @@ import (
 // the stages of doubt, which a shard demands before it aborts. With no decider and no doubt, the votes in the last round commit it.
 type inquest struct {
 	*ending
+	ground   []reference.Receipt // the decider's word that it cannot say, without which a shard follows no other
 	isClosed bool
 	awaited  int
 	lost     []reference.Receipt
@@ -22,8 +23,8 @@ type inquest struct {
 	doubts   []reference.Receipt // those of the votes that are in doubt
 }
 
-func (e *ending) openInquest() {
-	q := &inquest{ending: e}
+func (e *ending) openInquest(ground ...reference.Receipt) {
+	q := &inquest{ending: e, ground: ground}
 	conclude := func() { q.conclude(slices.Concat(q.lost, q.votes)) }
 	exchangeVotes := func() { q.round(q.prepared, fitting(q.votes), conclude) }
 	raiseDoubt := func() { q.round(q.prepared, fitting(slices.Concat(q.lost, q.doubts)), exchangeVotes) }
@@ -60,7 +61,7 @@ func (q *inquest) take(from charter.Shard, r *reply) {
 	case r.MayBeLost(r.era):
 		q.lost = append(q.lost, r.receipt)
 	default:
-		q.conclude([]reference.Receipt{r.receipt})
+		q.conclude(append(q.ground, r.receipt))
 	}
 }
 

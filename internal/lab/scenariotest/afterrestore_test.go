@@ -138,8 +138,8 @@ func TestALateServerTearsNoPayment(t *testing.T) { bringLostVoteLate(t, true) }
 
 // L2004. The payee's shard has committed. A rogue of the restored shard brings the payer's its word, with no inquest.
 func TestAHastyServerTearsNoPayment(t *testing.T) {
-	playCarried(t, 16, func(s *wideScene) {
-		p, rogue := s.loseAGuard(1), s.Charter().Home(0)[1]
+	playLostGuard(t, 1, func(s *wideScene, p guardedPayment) {
+		rogue := s.Charter().Home(0)[1]
 		s.await("a new era has begun", 10*second, func() bool { return s.Epoch().Era > 0 })
 		s.Wait(2 * second)
 		word := s.carry(0, []*reference.Txn{p.txn}, nil)
@@ -151,8 +151,7 @@ func TestAHastyServerTearsNoPayment(t *testing.T) {
 }
 
 func bringLostVoteLate(t *testing.T, byServer bool) {
-	playCarried(t, 16, func(s *wideScene) {
-		p := s.loseAGuard(0)
+	playLostGuard(t, 0, func(s *wideScene, p guardedPayment) {
 		isAborting, carrier := false, alice
 		if byServer {
 			carrier = s.Charter().Home(0)[1]

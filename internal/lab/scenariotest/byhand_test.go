@@ -26,6 +26,7 @@ func (s *wideScene) openAccounts(amount string, keys ...string) {
 	usual := s.passes
 	s.passes = func(charter.ID, *reference.Step) bool { return true }
 	s.mustCommit(t)
+	s.awaitTelling()
 	s.passes = usual
 }
 

@@ -94,51 +94,57 @@ func TestAnAddFollowsATransactionThatARogueHasCommittedOnOneShardOnly(t *testing
 		begin := func() { answer = s.beginTxn(session.Txn{Then: []session.Action{voucher, addOne(creditor)}}) }
 		own := s.intercept(begin, func(*reference.Step) bool { return true })
 
-		// The leader that has that step gets the other shard's vote by an errand, and has its own shard decide before it answers.
-		errand, _ := own.Request.Step.Txn.Prepare(twoShards, 1, nil)
-		vote := s.intercept(func() { s.carry(debtorsLeader, frame.Call{Request: errand}) }, func(step *reference.Step) bool { return len(step.Receipts) > 0 })
-		complete := own
-		complete.Request.Step = new(*own.Request.Step)
-		complete.Request.Step.Receipts = vote.Request.Step.Receipts
-		s.carry(bob, complete)
-		s.Wait(moment)
+		// The leader that has that step gets both votes by errands, and has its own shard decide before it answers.
+		voteBy := func(errand frame.Call) []reference.Receipt {
+			asker := 1 - errand.Request.Step.Shard
+			errand.Request.Nonce = [len(errand.Request.Nonce)]byte{3: byte(asker)}
+			send := func() { s.carry(twoShards.Home(asker)[0], errand) }
+			return s.intercept(send, func(step *reference.Step) bool { return len(step.Receipts) > 0 }).Request.Step.Receipts
+		}
+		txn := own.Request.Step.Txn
+		other, _ := txn.Prepare(twoShards, 1, nil)
+		votes := slices.Concat(voteBy(frame.Call{Request: other}), voteBy(own))
+		s.carry(bob, frame.Call{Request: txn.Ask(bob, 0, votes...)})
+		s.await("only the decider has committed", second, func() bool { return !s.HasLocks(0) && s.HasLocks(1) })
 		s.carry(alice, own)
 		s.expectNextAddToFollow(creditor, answer)
 	})
 }
 
 func TestAnAddFollowsATransactionWhoseRepeatHasBeenAnswered(t *testing.T) {
-	playPayments(t, func(s *scene) {
-		s.slowClock(0)
-		keyed := paymentOfOne
-		keyed.IdempotencyKey = "once"
-		s.intercept(func() { s.beginTxn(keyed) }, func(step *reference.Step) bool { return !step.Prepare && step.Shard == 0 })
-		s.forget(alice)
-		s.await("the shard that keeps the memo has committed", second, func() bool { return !s.HasLocks(1) })
-		s.expectNextAddToFollow(debtor, s.beginTxn(keyed))
-	})
+	playPayments(t, func(s *scene) { s.expectNextAddToFollow(debtor, s.beginTxn(s.commitOnlyBesideTheMemo())) })
 }
 
-func TestARepeatIsUnknownWhileAShardHasNotReachedItsRevision(t *testing.T) {
+func TestAnAddFollowsARepeatThoughItsShardHearsOfNoOutcome(t *testing.T) {
 	playPayments(t, func(s *scene) {
-		s.slowClock(0)
-		keyed := paymentOfOne
-		keyed.IdempotencyKey = "once"
-		isOutcome := func(step *reference.Step) bool { return step != nil && !step.Prepare && step.Shard == 0 }
-		s.intercept(func() { s.beginTxn(keyed) }, isOutcome)
-		s.forget(alice)
+		keyed := s.commitOnlyBesideTheMemo()
+		isOutcome := func(c frame.Call) bool {
+			step := c.Request.Step
+			return step != nil && step.Txn != nil && step.Txn.Idempotency.IsSet() && !step.Prepare && step.Shard == 0
+		}
 		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
-			if r, ok := f.(*frame.Requests); ok && slices.ContainsFunc(r.Calls, func(c frame.Call) bool { return isOutcome(c.Request.Step) }) {
-				return nil
+			if r, ok := f.(*frame.Requests); ok {
+				return &frame.Requests{Calls: slices.DeleteFunc(slices.Clone(r.Calls), isOutcome)}
 			}
 			return f
 		})
-		if r, err := s.beginTxn(keyed)(); !errors.Is(err, session.ErrUnknown) {
-			s.Fatalf("the repeat ends in %+v, %v", r, err)
-		}
-		s.Tamper(nil)
 		s.expectNextAddToFollow(debtor, s.beginTxn(keyed))
+		s.Tamper(nil)
+		if owes := s.onAccount(get(debtor), 5); owes != "10000" {
+			s.Errorf("a fee, its repeat and an add have left %s", owes)
+		}
 	})
+}
+
+// commitOnlyBesideTheMemo returns a transaction with an idempotency key, of whose commit the debtor's slow shard has not heard.
+func (s *scene) commitOnlyBesideTheMemo() session.Txn {
+	s.slowClock(0)
+	keyed := feeOfOne
+	keyed.IdempotencyKey = "once"
+	if s.abandon(keyed, tellsNobody); s.HasLocks(1) || !s.HasLocks(0) {
+		s.Fatal("only the shard that keeps the memo should have committed")
+	}
+	return keyed
 }
 
 func TestARepeatIsNotDeniedForTheKeyThatItHasCreated(t *testing.T) {

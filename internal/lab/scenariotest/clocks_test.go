@@ -108,15 +108,18 @@ func TestAddsKeepTheirRealOrderBesideASlowClock(t *testing.T) {
 		}
 		s.Wait(2 * second)
 		transfer := []*reference.Txn{s.signed(reference.Txn{Actions: []reference.Action{credit(debtor, -1), credit(creditor, 1)}})}
-		deposit := func(shard charter.Shard, key string) []reference.Receipt {
-			return s.carry(shard, []*reference.Txn{s.signed(reference.Txn{Actions: []reference.Action{credit(key, 10)}})}, nil)
+		deposit := func(key string) uint64 {
+			r, err := s.beginTxn(session.Txn{Then: []session.Action{addOne(key)}})()
+			if err != nil {
+				s.Fatal(err)
+			}
+			return r.Revision
 		}
-		revision := func(votes []reference.Receipt) uint64 {
-			result, _ := reference.ParseResult(votes[0].Result)
-			return result.Vote.Revision
+		outcome, _ := reference.ParseResult(s.decide(transfer, s.carry(1, transfer))[0].Result)
+		if outcome.Vote.State != reference.Committed {
+			s.Fatal("the transfer is", outcome.Vote.State)
 		}
-		moved := revision(s.carry(0, transfer, s.carry(1, transfer, nil)))
-		if earlier, later := revision(deposit(0, debtor)), revision(deposit(1, creditor)); later != 0 && later < moved && moved < earlier {
+		if earlier, later, moved := deposit(debtor), deposit(creditor), outcome.Vote.Revision; later < moved && moved < earlier {
 			s.Error("the later deposit lies before the transfer, and the earlier after it")
 		}
 	})

@@ -232,7 +232,7 @@ func (s *scene) commitLate(outage func()) string {
 }
 
 func (s *scene) holdCommitBack() {
-	s.abandon(0, 1)
+	s.abandon(feeOfOne, tellsNobody)
 	s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
 		if requests, ok := f.(*frame.Requests); ok {
 			return &frame.Requests{Calls: slices.DeleteFunc(slices.Clone(requests.Calls), func(c frame.Call) bool { return c.Request.Step != nil })}

@@ -159,7 +159,7 @@ func TestAnAnswerDespiteAPendingTransactionIsProven(t *testing.T) {
 		s.onAccount(get(debtor), 2)
 		s.Order(rogue.AnswerDespiteLock)
 		s.onAccount(get(debtor), 2)
-		s.abandon(0)
+		s.abandon(feeOfOne, preparesDebtor)
 		if owes := s.onAccount(get(debtor), 10); owes != "10000" {
 			s.Fatalf("the balance is %s", owes)
 		}

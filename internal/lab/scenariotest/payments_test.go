@@ -24,6 +24,10 @@ var (
 	paymentOfOne     = session.Txn{Then: []session.Action{
 		{Kind: reference.Add, Key: []byte(debtor), By: -1}, {Kind: reference.Add, Key: []byte(creditor), By: 1},
 	}}
+	// feeOfOne takes from both accounts, and the creditor's shard decides it.
+	feeOfOne = session.Txn{Then: []session.Action{
+		{Kind: reference.Add, Key: []byte(creditor), By: -1, Floor: reference.NoFloor}, {Kind: reference.Add, Key: []byte(debtor), By: -1},
+	}}
 )
 
 // playPayments runs a script on two shards with an account each. The debtor's leader takes orders.
@@ -36,6 +40,7 @@ func playPayments(t *testing.T, script func(*scene)) {
 			s.mustCommit(session.Txn{Then: []session.Action{
 				{Kind: reference.Put, Key: []byte(debtor), Value: []byte("10000")}, {Kind: reference.Put, Key: []byte(creditor), Value: []byte("0")},
 			}})
+			s.awaitTelling()
 			script(s)
 			if breach := s.End(); breach != nil {
 				t.Error("the oracle finds a breach of", breach)
@@ -53,6 +58,11 @@ func (s *scene) mustCommit(t session.Txn) {
 	s.await("the transaction has taken effect", 20*second, func() bool { return isDone })
 }
 
+func (s *scene) awaitTelling() {
+	s.Helper()
+	s.await("all shards have heard of the commit", 20*second, func() bool { return !s.Session(alice).HasUntoldShards() })
+}
+
 // onAccount has Bob make a call that the oracle does not record, since its model of a key knows of no adds.
 func (s *scene) onAccount(op session.Op, seconds int) (data string) {
 	s.Helper()
@@ -62,17 +72,24 @@ func (s *scene) onAccount(op session.Op, seconds int) (data string) {
 	return string(result.Value)
 }
 
-// abandon has Alice prepare a payment on some shards, and die.
-func (s *scene) abandon(reached ...charter.Shard) {
+// These say how far a coordinator gets.
+func preparesDebtor(step *reference.Step) bool { return step.Prepare && step.Shard == 0 }
+func preparesAll(step *reference.Step) bool    { return step.Prepare }
+func tellsNobody(step *reference.Step) bool {
+	return step.Prepare || step.Shard == step.Txn.Decider(twoShards)
+}
+
+// abandon has Alice take some steps of a transaction, and die.
+func (s *scene) abandon(t session.Txn, takes func(*reference.Step) bool) {
 	s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
 		if requests, ok := f.(*frame.Requests); ok && from == alice {
 			return &frame.Requests{Calls: slices.DeleteFunc(slices.Clone(requests.Calls), func(c frame.Call) bool {
-				return c.Request.Step != nil && (!c.Request.Step.Prepare || !slices.Contains(reached, c.Shard))
+				return c.Request.Step != nil && !takes(c.Request.Step)
 			})}
 		}
 		return f
 	})
-	s.Do(alice, func(c *session.Session) { c.StartTxn(paymentOfOne, 5*second, func(*session.TxnResult, error) {}) })
+	s.Do(alice, func(c *session.Session) { c.StartTxn(t, 5*second, func(*session.TxnResult, error) {}) })
 	s.await("the debtor is locked", second, func() bool { return s.HasLocks(0) })
 	s.Wait(3 * moment)
 	s.forget(alice)
@@ -81,10 +98,10 @@ func (s *scene) abandon(reached ...charter.Shard) {
 
 func TestAPaymentThatItsCoordinatorLeftIsMadeWholeOrNotAtAll(t *testing.T) {
 	playPayments(t, func(s *scene) {
-		for _, reached := range [][]charter.Shard{{0, 1}, {0}} {
-			s.abandon(reached...)
-			if owes, has := s.onAccount(get(debtor), 2), s.onAccount(get(creditor), 1); owes != "9999" || has != "1" {
-				s.Fatalf("after shards %v had prepared, the balances are %s and %s", reached, owes, has)
+		for i, takes := range []func(*reference.Step) bool{tellsNobody, preparesAll, preparesDebtor} { // only the first is made
+			s.abandon(paymentOfOne, takes)
+			if has, owes := s.onAccount(get(creditor), 2), s.onAccount(get(debtor), 2); owes != "9999" || has != "1" {
+				s.Fatalf("after payment %d, the balances are %s and %s", i, owes, has)
 			}
 		}
 	})
@@ -93,7 +110,7 @@ func TestAPaymentThatItsCoordinatorLeftIsMadeWholeOrNotAtAll(t *testing.T) {
 func TestALeaderThatLetsNoLockEndIsReplaced(t *testing.T) {
 	playPayments(t, func(s *scene) {
 		s.Order("keep-locks")
-		s.abandon(0)
+		s.abandon(feeOfOne, preparesDebtor)
 		if owes := s.onAccount(get(debtor), 10); owes != "10000" || s.Epoch().Seats[0].Server == debtorsLeader {
 			s.Fatalf("the balance is %s, in the epoch %+v", owes, s.Epoch())
 		}
