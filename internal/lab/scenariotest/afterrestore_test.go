@@ -172,7 +172,7 @@ func bringLostVoteLate(t *testing.T, byServer bool) {
 }
 
 // H3473. The client calls a follower, as it does once the leader has not answered.
-func TestWritesThatWaitForALateCommitUnseatNobody(t *testing.T) {
+func TestWritesBesideALateCommitUnseatNobody(t *testing.T) {
 	playPayments(t, func(s *scene) {
 		s.amend(setTerm("history", "90m"))
 		s.holdCommitBack()
@@ -182,8 +182,8 @@ func TestWritesThatWaitForALateCommitUnseatNobody(t *testing.T) {
 			s.submit(before.Seats[1].Server, caller.Put(referencetest.Key(twoShards, 0, "cash"), "early"))
 			s.Wait(2 * second)
 		}
-		if s.EpochOf(0).Number != before.Number {
-			s.Error("the refusal has changed the epoch")
+		if got := s.onAccount(get(referencetest.Key(twoShards, 0, "cash")), 1); got != "early" || !s.HasLocks(0) || s.EpochOf(0).Number != before.Number {
+			s.Errorf("the writes have left %q, in epoch %d", got, s.EpochOf(0).Number)
 		}
 	})
 }

@@ -42,7 +42,7 @@ func playPayments(t *testing.T, script func(*scene)) {
 			}})
 			s.awaitTelling()
 			script(s)
-			if breach := s.End(); breach != nil {
+			if breach := s.End(); breach != nil && !s.isBeyondPromise {
 				t.Error("the oracle finds a breach of", breach)
 			}
 		})

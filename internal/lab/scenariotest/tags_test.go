@@ -19,7 +19,7 @@ func (s *wideScene) lockCash() charter.Shard {
 	own := s.Charter().ShardOf([]byte(cash))
 	s.passes = func(_ charter.ID, step *reference.Step) bool { return step.Prepare }
 	s.begin(session.Txn{Then: []session.Action{
-		{Kind: reference.Put, Key: []byte(cash), Value: []byte("paid")}, {Kind: reference.Put, Key: []byte(s.key(1-own, 0))},
+		{Kind: reference.Put, Key: []byte(s.key(1-own, 0))}, {Kind: reference.Put, Key: []byte(cash), Value: []byte("paid")}, // the far shard decides
 	}})
 	s.die()
 	return own
@@ -107,8 +107,8 @@ func TestATagIsReadThoughItsPaymentWaitsBehindAStalledOne(t *testing.T) {
 		own := s.Charter().ShardOf([]byte(cash))
 		payee, far := s.key(own, 0), s.key(1-own, 0)
 		s.openAccounts("10", cash, payee, far)
-		s.passes = func(_ charter.ID, step *reference.Step) bool { return step.Prepare }
-		s.begin(session.Txn{Then: []session.Action{addOf(payee), addOf(far)}})
+		s.passes = func(_ charter.ID, step *reference.Step) bool { return step.Prepare || len(step.Txn.Shards(s.Charter())) == 1 }
+		s.begin(session.Txn{Then: []session.Action{addOf(far), addOf(payee)}}) // the far shard decides
 		s.die()
 		s.mustCommit(session.Txn{Then: []session.Action{addOf(payee), addOf(cash)}})
 		if _, err := outcomeOf(s.scene, s.Session(bob).Range, session.Range{Span: desk}); err != nil {
