@@ -17,7 +17,9 @@ var desk, trades = reference.Prefix([]byte("{desk}")), reference.Prefix([]byte("
 // lockCash leaves a transaction on the desk's cash, whose shards cannot tell each other their votes. It returns the desk's shard.
 func (s *wideScene) lockCash() charter.Shard {
 	own := s.Charter().ShardOf([]byte(cash))
-	s.passes = func(_ charter.ID, step *reference.Step) bool { return step.Prepare }
+	s.passes = func(from charter.ID, step *reference.Step) bool {
+		return step.Prepare || from == alice && step.Shard != own
+	}
 	s.begin(session.Txn{Then: []session.Action{
 		{Kind: reference.Put, Key: []byte(s.key(1-own, 0))}, {Kind: reference.Put, Key: []byte(cash), Value: []byte("paid")}, // the far shard decides
 	}})
@@ -107,7 +109,9 @@ func TestATagIsReadThoughItsPaymentWaitsBehindAStalledOne(t *testing.T) {
 		own := s.Charter().ShardOf([]byte(cash))
 		payee, far := s.key(own, 0), s.key(1-own, 0)
 		s.openAccounts("10", cash, payee, far)
-		s.passes = func(_ charter.ID, step *reference.Step) bool { return step.Prepare || len(step.Txn.Shards(s.Charter())) == 1 }
+		s.passes = func(_ charter.ID, step *reference.Step) bool {
+			return step.Prepare || len(step.Txn.Shards(s.Charter())) == 1
+		}
 		s.begin(session.Txn{Then: []session.Action{addOf(far), addOf(payee)}}) // the far shard decides
 		s.die()
 		s.mustCommit(session.Txn{Then: []session.Action{addOf(payee), addOf(cash)}})
