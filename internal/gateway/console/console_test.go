@@ -95,8 +95,9 @@ func serve(t *testing.T, c *charter.Charter, held ...gatewaytest.Exhibit) (origi
 	return "http://" + g.HTTPAddress(), labtest.Background(t, g.Run)
 }
 
-// silent gives every member an address on loopback where nobody listens.
+// silent gives every member an address on loopback where nobody listens, under rules that the program serves.
 func silent(d *charter.Draft) {
+	d.Rules = charter.FifthRules
 	for i := range d.Servers {
 		d.Servers[i].Address = fmt.Sprintf("127.1.%d.%d:1", i/250, 1+i%250)
 	}
