@@ -9,6 +9,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/lab"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // termsFlags leaves a flag that is not given at zero, so that an old directory
@@ -19,7 +20,7 @@ func termsFlags(f *pflag.FlagSet, t *lab.Terms) {
 	f.IntVar(&t.Servers, "servers", 0, usage("servers, named s1, s2, … and dealt to the firms in turn", lab.DefaultFirms))
 	f.IntVar(&t.Shards, "shards", 0, usage("shards", lab.DefaultShards))
 	f.IntVar(&t.Scatter, "scatter", 0, usage("about how many peers a server shares its shards with", charter.DefaultScatter))
-	f.Uint16Var(&t.Rules, "rules", 0, "the version of the rules that a new union begins with (default the newest)")
+	f.Uint16Var(&t.Rules, "rules", 0, "the version of the rules that a new union begins with (default the newest). Given the newest, up switches an older union to them")
 	f.IntVar(&t.Clients, "clients", 0, usage("client identities for load, named c1, c2, …", lab.DefaultClients))
 	f.DurationVar(&t.Retention, "retention", 0, usage("how long ledgers are kept", charter.DefaultRetention))
 	f.DurationVar(&t.Patience, "patience", 0, usage("how long a challenger waits before it suspects", charter.DefaultPatience))
@@ -67,6 +68,7 @@ func upCommand() *cobra.Command {
 
 DIR/lab.json appears once every shard serves, and lists the processes and their
 addresses. A directory that already holds a union is started again with its data.
+One that goes by rules before 5 refuses every call, unless --rules 5 upgrades it.
 For several machines, see "prepare".`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -76,7 +78,11 @@ For several machines, see "prepare".`,
 				return err
 			}
 			m := u.Manifest()
-			cmd.Printf("All %d shards serve; %d servers run here. See %s\n", u.Charter.Shards(), len(m.Servers), u.ManifestFile())
+			if c := u.Current(ctx); c.AwaitsUpgrade() {
+				cmd.Printf("The union goes by rules %d, so every call is refused: start it with --rules %d. See %s\n", c.Rules(), reference.NewestRules, u.ManifestFile())
+			} else {
+				cmd.Printf("All %d shards serve; %d servers run here. See %s\n", u.Charter.Shards(), len(m.Servers), u.ManifestFile())
+			}
 			for _, g := range m.Gateways {
 				cmd.Printf("  gateway of %-4s etcd %s   http://%s/\n", g.Firm, g.Etcd, g.HTTP)
 			}
@@ -92,6 +98,7 @@ For several machines, see "prepare".`,
 	cmd.Flags().AddFlagSet(unionFlags(&cfg))
 	hostsFlag(cmd.Flags(), &cfg.Terms)
 	cmd.Flags().StringVar(&cfg.Host, "host", "", "which of the hosts this is (default this machine's name)")
+	cmd.Flags().StringSliceVar(&cfg.Absent, "absent", nil, "firms whose processes are not started; \"fault start\" brings each back")
 	cmd.Flags().StringSliceVar(&cfg.Rogues, "rogues", nil, "servers and gateways that can be told to misbehave, or be given a wrong clock, as councillors can too")
 	return cmd
 }

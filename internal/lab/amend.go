@@ -17,14 +17,14 @@ func (u *Union) Current(ctx context.Context) *charter.Charter {
 	return u.observer.Charter()
 }
 
-// Amend has every firm sign an amendment and the council certify it, and rewrites the charter's file.
+// Amend has every firm that is not absent sign an amendment and the council certify it, and rewrites the charter's file.
 // It returns once every reachable server has adopted it.
 // Partitions and delays know nothing of the members that it adds.
 func (u *Union) Amend(ctx context.Context, changes ...charter.Change) error {
 	c := u.Current(ctx)
 	a := &charter.Amendment{Number: c.Version() + 1, Changes: changes}
 	for f := range charter.Firm(c.Firms()) {
-		if c.FirmKey(f) == nil {
+		if c.FirmKey(f) == nil || u.isAbsent(c.FirmName(f)) {
 			continue
 		}
 		key, err := keyfile.Read(u.KeyFile(c.FirmName(f)))

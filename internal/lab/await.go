@@ -3,6 +3,7 @@ package lab
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -47,9 +48,14 @@ func (u *Union) Await(ctx context.Context, check func() error) error {
 	}
 }
 
-// AwaitServing returns once the union is [Serving].
+// AwaitServing returns once the union is [Serving], but for the firms that are absent.
 func (u *Union) AwaitServing(ctx context.Context) error {
-	return u.Await(ctx, func() error { return Serving(u.observer.Charter(), u.Status(ctx)) })
+	return u.Await(ctx, func() error {
+		status := u.Status(ctx)
+		status.Servers = slices.DeleteFunc(status.Servers, func(s client.ServerStatus) bool { return u.isAbsent(s.Firm) })
+		status.Councillors = slices.DeleteFunc(status.Councillors, func(s client.CouncillorStatus) bool { return u.isAbsent(s.Firm) })
+		return Serving(u.observer.Charter(), status)
+	})
 }
 
 // Serving returns nil if every shard serves, every server that is not evicted answers and has started, and every councillor votes.

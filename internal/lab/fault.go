@@ -1,7 +1,6 @@
 package lab
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,16 +58,6 @@ func (u *Union) Start(server string) error {
 		}
 		return u.awaitListening(n)
 	})
-}
-
-// Replace stops a server, councillor or gateway as an operator would, and starts another program in its place.
-func (u *Union) Replace(server, program string) error {
-	err := u.faultOn(server, func(n *node) error {
-		n.run.stop()
-		n.command[0] = program
-		return nil
-	})
-	return cmp.Or(err, u.Start(server))
 }
 
 // KillAll is Kill for many servers.

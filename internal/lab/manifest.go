@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 )
 
@@ -79,7 +80,7 @@ func (u *Union) Manifest() Manifest {
 
 func (u *Union) manifest() Manifest {
 	m := Manifest{Charter: u.CharterFile(), Servers: u.linesOf(u.servers), Councillors: u.linesOf(u.councillors), Gateways: []Gateway{}}
-	for _, n := range u.gateways {
+	for _, n := range launched(u.gateways) {
 		m.Gateways = append(m.Gateways, Gateway{Firm: n.firm, PID: n.run.cmd.Process.Pid, State: n.state(),
 			Etcd: n.etcd, HTTP: n.address, Log: u.LogFile(n.name)})
 	}
@@ -87,12 +88,18 @@ func (u *Union) manifest() Manifest {
 }
 
 func (u *Union) linesOf(nodes []*node) []Server {
+	nodes = launched(nodes)
 	lines := make([]Server, len(nodes))
 	for i, n := range nodes {
 		lines[i] = Server{Name: n.name, Firm: n.firm, PID: n.run.cmd.Process.Pid, State: n.state(),
 			Data: u.DataDir(n.name), Log: u.LogFile(n.name), Address: n.address, Pprof: n.pprof, Rogue: n.rogue}
 	}
 	return lines
+}
+
+// launched leaves out the nodes that have been absent so far.
+func launched(nodes []*node) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.run == nil })
 }
 
 // publish rewrites lab.json, if it is due to exist. The caller holds u.mu.

@@ -16,7 +16,7 @@ import (
 // stopPatience is how long a process gets to stop cleanly.
 const stopPatience = 10 * time.Second
 
-// A process is one run of a node.
+// A process is one run of a node. It is nil for a node that has not run, which counts as one that has ended.
 type process struct {
 	cmd    *exec.Cmd
 	doomed atomic.Bool // the lab has told it to end
@@ -57,7 +57,7 @@ func spawn(cmd *exec.Cmd, logFile string, after func(*process)) (*process, error
 	return p, nil
 }
 
-func (p *process) alive() bool { return !p.reaped.Load() }
+func (p *process) alive() bool { return p != nil && !p.reaped.Load() }
 
 // signal ignores the only possible error, which is that the process has ended.
 func (p *process) signal(s syscall.Signal) { _ = p.cmd.Process.Signal(s) }
@@ -71,6 +71,9 @@ func (p *process) end(s syscall.Signal) {
 
 // kill returns once the process is gone.
 func (p *process) kill() {
+	if p == nil {
+		return
+	}
 	p.end(syscall.SIGKILL)
 	<-p.ended
 }
@@ -78,6 +81,9 @@ func (p *process) kill() {
 // stop lets the process end cleanly, even if it is paused, and kills it if it
 // does not.
 func (p *process) stop() {
+	if p == nil {
+		return
+	}
 	p.end(syscall.SIGTERM)
 	p.signal(syscall.SIGCONT)
 	select {

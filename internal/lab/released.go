@@ -2,10 +2,14 @@ package lab
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 )
 
 func runIn(ctx context.Context, dir, program string, args ...string) (string, error) {
@@ -45,3 +49,58 @@ func BuildCommit(ctx context.Context, commit, packages, dir string) error {
 	}
 	return nil
 }
+
+// A Released is a union on this machine that the lab of an earlier commit runs. Only its gateways' APIs can be called from here.
+type Released struct {
+	*Directory
+	Manifest Manifest
+	program  string
+	lab      *process
+}
+
+// UpReleased runs `ledgerwatch-lab up` from a directory of programs, and returns once that has written lab.json. The caller stops it.
+func UpReleased(ctx context.Context, programs, dir string, flags ...string) (*Released, error) {
+	r := &Released{Directory: &Directory{Path: dir}, program: filepath.Join(programs, "ledgerwatch-lab")}
+	log := r.LogFile("released-lab")
+	var err error
+	if r.lab, err = spawn(exec.Command(r.program, append([]string{"up", "--dir", dir}, flags...)...), log, func(*process) {}); err != nil {
+		return nil, err
+	}
+	for r.lab.alive() && Sleep(ctx, pollEvery) == nil {
+		if r.Manifest, err = r.ReadManifest(); err == nil {
+			if r.Directory, err = OpenDirectory(dir); err != nil {
+				r.Stop()
+				return nil, err
+			}
+			return r, nil
+		}
+	}
+	r.Stop()
+	return nil, fmt.Errorf("the union of %s does not serve; %s", r.program, lastWords(log))
+}
+
+// Fault runs that lab's `fault` command.
+func (r *Released) Fault(ctx context.Context, args ...string) error {
+	_, err := r.Expect(ctx, 0, r.program, append([]string{"fault", "--dir", r.Path}, args...)...)
+	return err
+}
+
+// Kill crashes all its processes at once.
+func (r *Released) Kill() error {
+	m, err := r.ReadManifest()
+	for _, s := range slices.Concat(m.Servers, m.Councillors) {
+		if s.State != "down" {
+			err = errors.Join(err, syscall.Kill(s.PID, syscall.SIGKILL))
+		}
+	}
+	for _, g := range m.Gateways {
+		if g.State != "down" {
+			err = errors.Join(err, syscall.Kill(g.PID, syscall.SIGKILL))
+		}
+	}
+	r.Stop()
+	return err
+}
+
+// Stop ends the lab and its processes as an operator would, unless they have ended.
+func (r *Released) Stop() { r.lab.stop() }

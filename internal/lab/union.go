@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // Config says which union to run, and how.
@@ -29,8 +29,8 @@ type Config struct {
 	// Rogues are servers and gateways that run the lab's own program. They behave until told
 	// otherwise.
 	Rogues []string
-	// Program, if set, is the ledgerwatch that councillors, gateways and honest servers run.
-	Program string
+	// Absent are firms whose processes are not started, and which sign nothing. [Union.Start] brings each process back.
+	Absent []string
 	// GatewayFlags are added to each gateway's command.
 	GatewayFlags []string
 	// Procs is each server's and gateway's GOMAXPROCS. The default shares out this machine.
@@ -69,7 +69,8 @@ type Union struct {
 }
 
 // Up starts a union, preparing its directory if need be, and returns once every
-// shard serves. ctx bounds only that wait; the union runs until Close.
+// shard serves. ctx bounds only that wait; the union runs until Close. One that goes by older rules
+// is upgraded if cfg asks for the newest, and otherwise forms its epochs but refuses every call.
 func Up(ctx context.Context, cfg Config) (*Union, error) {
 	held, err := lock(cfg.Dir, false)
 	if err != nil {
@@ -86,9 +87,6 @@ func Up(ctx context.Context, cfg Config) (*Union, error) {
 }
 
 func (u *Union) up(ctx context.Context, cfg Config) (err error) {
-	if cfg.Program != "" {
-		cfg.Rules = cmp.Or(cfg.Rules, charter.FirstRules)
-	}
 	if u.Directory, err = prepare(cfg.Dir, cfg.Terms, &u.ports); err != nil {
 		return err
 	}
@@ -101,6 +99,9 @@ func (u *Union) up(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	for i, n := range u.nodes() {
+		if slices.Contains(cfg.Absent, n.firm) {
+			continue
+		}
 		if err := cmp.Or(stagger(ctx, i), u.launch(n)); err != nil {
 			return err
 		}
@@ -110,6 +111,11 @@ func (u *Union) up(ctx context.Context, cfg Config) (err error) {
 	}
 	if err := u.AwaitServing(ctx); err != nil {
 		return err
+	}
+	if cfg.Rules == reference.NewestRules {
+		if err := u.upgrade(ctx); err != nil {
+			return err
+		}
 	}
 	if err := u.awaitGateways(ctx); err != nil {
 		return err
@@ -147,9 +153,7 @@ func (u *Union) close() error {
 	for _, nodes := range [][]*node{u.gateways, u.councillors, u.servers} {
 		var stopping sync.WaitGroup
 		for _, n := range nodes {
-			if n.run != nil {
-				stopping.Go(n.run.stop)
-			}
+			stopping.Go(n.run.stop)
 		}
 		stopping.Wait()
 	}

@@ -43,15 +43,11 @@ func (d *frontDoor) Start(op client.Op, timeout time.Duration, done func(*client
 	})
 }
 
-// takeOut returns once a firm's gateway has no call under way. It gets none until putBack is called.
-func (f *front) takeOut(firm string) (putBack func()) {
+// takeOut returns once a firm's gateway has no call under way. It gets no more.
+func (f *front) takeOut(firm string) {
 	d := f.doors[slices.IndexFunc(f.doors, func(d *frontDoor) bool { return d.door.Firm == firm })]
-	set := func(out bool) {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		d.out = out
-	}
-	set(true)
+	f.mu.Lock()
+	d.out = true
+	f.mu.Unlock()
 	d.underWay.Wait()
-	return func() { set(false) }
 }

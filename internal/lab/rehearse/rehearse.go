@@ -57,37 +57,48 @@ type step struct {
 
 // play starts a union and its load, takes the steps, and checks the record against every promise.
 func (r *rehearsal) play(ctx context.Context, cfg lab.Config, steps []step) (err error) {
-	founding := terms
-	founding.Rules = cfg.Rules
-	cfg.Dir, cfg.Terms, cfg.Procs = r.Dir, founding, 2
 	r.say("Starting %d servers of %d firms, and %d calls a second through their clients and gateways.", terms.Servers, terms.Firms, rate)
-	if r.Union, err = lab.Up(ctx, cfg); err != nil {
+	if err := r.up(ctx, cfg); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.Close()) }()
-	if r.program, err = r.Program(ctx, "ledgerwatch"); err != nil {
-		return err
-	}
-	r.keys = map[string]string{}
-	for f := range charter.Firm(r.Charter.Firms()) {
-		firm := r.Charter.FirmName(f)
-		r.keys[firm] = r.KeyFile(firm)
-		if err := os.WriteFile(r.fileOf(firm), r.Charter.File(), 0o644); err != nil {
-			return err
-		}
-	}
 	if err := r.startLoad(); err != nil {
 		return err
 	}
 	defer func() { r.trial.Close() }() // a step may start another
-	for i, s := range steps {
-		r.say("\n%d. %s", i+1, s.title)
-		r.trial.Note(s.title)
-		if err := r.take(ctx, s); err != nil {
-			return fmt.Errorf("step %d: %w\nthe logs are in %s", i+1, err, filepath.Dir(r.LogFile("s1")))
-		}
+	if err := r.takeAll(ctx, steps); err != nil {
+		return err
 	}
 	return r.judge(ctx)
+}
+
+// up starts the union, and gives each firm its key and its own copy of the charter.
+func (r *rehearsal) up(ctx context.Context, cfg lab.Config) (err error) {
+	cfg.Dir, cfg.Terms, cfg.Procs = r.Dir, terms, 2
+	if r.Union, err = lab.Up(ctx, cfg); err != nil {
+		return err
+	}
+	r.program, err = r.Program(ctx, "ledgerwatch")
+	r.keys = map[string]string{}
+	for f := range charter.Firm(r.Charter.Firms()) {
+		firm := r.Charter.FirmName(f)
+		r.keys[firm] = r.KeyFile(firm)
+		err = errors.Join(err, os.WriteFile(r.fileOf(firm), r.Charter.File(), 0o644))
+	}
+	if err != nil {
+		return errors.Join(err, r.Close())
+	}
+	return nil
+}
+
+func (r *rehearsal) takeAll(ctx context.Context, steps []step) error {
+	for i, s := range steps {
+		r.say("\n%d. %s", i+1, s.title)
+		if err := r.take(ctx, s); err != nil {
+			return fmt.Errorf("step %d: %w\nthe logs are in %s", i+1, err, filepath.Join(r.Dir, "logs"))
+		}
+	}
+	return nil
 }
 
 func (r *rehearsal) startLoad() error {
@@ -99,7 +110,10 @@ func (r *rehearsal) startLoad() error {
 func (r *rehearsal) take(ctx context.Context, s step) error {
 	ctx, cancel := context.WithTimeout(ctx, stepPatience)
 	defer cancel()
-	if err := s.do(ctx); err != nil {
+	if r.trial != nil {
+		r.trial.Note(s.title)
+	}
+	if err := s.do(ctx); err != nil || r.trial == nil {
 		return err
 	}
 	return r.awaitWhole(ctx)

@@ -5,112 +5,225 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
+	"slices"
 	"strings"
+	"time"
 
 	"quayside.example/ledgerwatch/internal/lab"
+	"quayside.example/ledgerwatch/internal/lab/bank"
 	"quayside.example/ledgerwatch/reference"
 )
 
 // previousCommit has the last programs that lack the newest rules.
-const previousCommit = "13fd760d"
+const previousCommit = "63a61d31"
 
-// The rogue firm has two servers. One lies under the old rules, and one under the new.
-const rogueFirm, earlyLiar, lateLiar = "f5", "s5", "s10"
+// One firm misses the upgrade. It has two servers, of which one lies under the old rules, and one under the new.
+const absentFirm, earlyLiar, lateLiar = "f5", "s10", "s5"
 
-// lastSigner completes the quorum for the switch.
-const lastSigner = "f4"
+const (
+	paymentsInTurn = 300         // are answered each time that the union serves
+	servesWithin   = time.Minute // after the switch, as the manual promises
+)
 
 type upgrade struct {
 	rehearsal
-	old, oldVerifier string
-	earlyProof       string
+	previous string        // the directory of its programs
+	old      *lab.Released // while those run
+	bank     bank.Bank
+	oldFiles map[string]int // receipts and proofs from before the upgrade, with the verifier's exit statuses
 }
 
-// Upgrade takes a union from the previous program to this one, a firm at a time, and then switches its rules.
-func Upgrade(ctx context.Context, o Options) error {
-	dir, err := filepath.Abs(cmp.Or(o.Previous, filepath.Join(o.Dir, "bin", "previous")))
-	if err == nil && o.Previous == "" {
-		err = lab.BuildCommit(ctx, previousCommit, "./cmd/...", dir)
+// Upgrade takes a union that is killed amid payments from the previous program to this one, with one firm absent.
+func Upgrade(ctx context.Context, o Options) (err error) {
+	u := &upgrade{rehearsal: rehearsal{Options: o}, oldFiles: map[string]int{}}
+	if u.previous, err = filepath.Abs(cmp.Or(o.Previous, filepath.Join(o.Dir, "bin", "previous"))); err == nil && o.Previous == "" {
+		err = lab.BuildCommit(ctx, previousCommit, "./cmd/...", u.previous)
 	}
 	if err != nil {
 		return err
 	}
-	u := &upgrade{rehearsal: rehearsal{Options: o}, old: filepath.Join(dir, "ledgerwatch"), oldVerifier: filepath.Join(dir, "ledgerwatch-verify")}
-	cfg := lab.Config{Program: u.old, Rogues: []string{earlyLiar, lateLiar}}
-	if o.Previous == "" { // any other programs may know only the first
-		cfg.Rules = reference.NewestRules - 1
-	}
-	return u.play(ctx, cfg, []step{
-		{"Firms f1 and f2 upgrade, one server at a time.", func(ctx context.Context) error { return u.install(ctx, u.program, "f1", "f2") }},
-		{"Firm f2 thinks again, and goes back to the previous program.", func(ctx context.Context) error { return u.install(ctx, u.old, "f2") }},
-		{"A server lies while both programs are in use.", u.lieEarly},
-		{"The firms sign the switch of rules too early.", u.switchEarly},
-		{"The other firms upgrade.", func(ctx context.Context) error { return u.install(ctx, u.program, "f2", "f3", "f4", rogueFirm) }},
-		{"The union switches its rules.", u.switchRules},
+	defer func() { err = errors.Join(err, u.close()) }()
+	err = u.takeAll(ctx, []step{
+		{fmt.Sprintf("The previous program runs %d servers of %d firms. One of them lies, and is proven guilty.", terms.Servers, terms.Firms), u.foundOld},
+		{"Every process is killed amid payments.", u.killAmidPayments},
+		{"The firms start the new program, which refuses every call.", u.tryNew},
+		{"They think again, and all go back to the previous program.", u.goBack},
+		{"Every process is killed amid payments once more.", u.killAmidPayments},
+		{"All firms but " + absentFirm + " start the new program.", func(ctx context.Context) error { return u.startNew(ctx, absentFirm) }},
+		{"They switch the rules.", u.switchRules},
+		{"They repeat every payment that they have ever sent.", u.settle},
+		{"They verify the old receipts and the old proof.", u.verifyOld},
+		{"Firm " + absentFirm + " returns amid payments, and repeats its own.", u.bringBack},
 		{"Firm f1 tries to go back after the switch.", u.goBackLate},
 		{"A server lies under the new rules.", u.lieLate},
 	})
-}
-
-// install gives the honest servers, the councillor and the gateway of each firm another program.
-func (u *upgrade) install(ctx context.Context, program string, firms ...string) error {
-	for _, firm := range firms {
-		putBack := u.front.takeOut(firm)
-		err := u.Replace(lab.GatewayOf(firm), program)
-		if putBack(); err != nil {
-			return err
-		}
-		members := []string{lab.CouncillorOf(firm)}
-		if firm != rogueFirm {
-			members = append(members, u.serversOf(firm)...)
-		}
-		for _, server := range members {
-			if err := errors.Join(u.Replace(server, program), u.awaitWhole(ctx)); err != nil {
-				return err
-			}
-		}
-	}
-	ready, err := u.countReady(ctx)
-	u.say("   The RULES column of `ledgerwatch status` shows that %d of %d servers are ready.", ready, terms.Servers)
-	return err
-}
-
-func (u *upgrade) countReady(ctx context.Context) (int, error) {
-	said, _, err := u.Exec(ctx, u.program, "status", "--gateway", u.Manifest().Gateways[0].HTTP)
-	return len(regexp.MustCompile(fmt.Sprintf(`(?m)^s\d+ .*  to %d  `, reference.NewestRules)).FindAllString(said, -1)), err
-}
-
-func (u *upgrade) lieEarly(ctx context.Context) (err error) {
-	if u.earlyProof, err = u.convict(ctx, earlyLiar); err != nil {
-		return err
-	}
-	return u.verify(ctx, u.oldVerifier, u.earlyProof, lab.Guilty)
-}
-
-func (u *upgrade) switchEarly(ctx context.Context) error {
-	if err := u.amend(ctx, "f1 f2 f3", fmt.Sprint("set-term rules ", reference.NewestRules)); err != nil {
-		return err
-	}
-	approval, err := u.approval(ctx, lastSigner)
 	if err != nil {
 		return err
 	}
-	return u.refused(ctx, "10 servers or councillors are not ready", u.program, append(approval, "--firm-key", u.keys[lastSigner])...)
+	return u.judge(ctx)
+}
+
+func (u *upgrade) close() error {
+	if u.old != nil {
+		u.old.Stop()
+	}
+	if u.trial != nil {
+		u.trial.Close()
+	}
+	if u.Union == nil {
+		return nil
+	}
+	return u.Close()
+}
+
+func (u *upgrade) oldProgram(name string) string { return filepath.Join(u.previous, name) }
+
+func (u *upgrade) foundOld(ctx context.Context) (err error) {
+	flags := fmt.Sprintf("--firms %d --servers %d --shards %d --clients %d --procs 2 --rogues %s", terms.Firms, terms.Servers, terms.Shards, terms.Clients, earlyLiar)
+	if u.old, err = lab.UpReleased(ctx, u.previous, u.Dir, strings.Fields(flags)...); err != nil {
+		return err
+	}
+	g := u.old.Manifest.Gateways[0]
+	if err := errors.Join(u.bank.Open(ctx, g), u.saveOldReceipts(ctx, g), u.old.Fault(ctx, "rogue", earlyLiar, "wrong-value")); err != nil {
+		return err
+	}
+	proof, err := saveProof(ctx, u.old.Directory, g, earlyLiar)
+	u.oldFiles[proof] = lab.Guilty
+	return err
+}
+
+func (u *upgrade) saveOldReceipts(ctx context.Context, g lab.Gateway) error {
+	txn := `{"then": [{"put": "left", "value": "1"}, {"put": "middle", "value": "2"}, {"put": "right", "value": "3"}]}`
+	if err := os.WriteFile(filepath.Join(u.Dir, "txn.json"), []byte(txn), 0o644); err != nil {
+		return err
+	}
+	for _, call := range [][]string{{"put", "trade", "EUR 100"}, {"get", "trade"}, {"txn", "txn.json"}} {
+		receipt := call[0] + ".receipt"
+		u.oldFiles[receipt] = lab.NoGuilt
+		if _, err := u.old.Expect(ctx, 0, u.oldProgram("ledgerwatch"), append(call, "--receipt", receipt, "--gateway", g.HTTP)...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (u *upgrade) killAmidPayments(ctx context.Context) error {
+	load := u.bank.Start(ctx, u.old.Manifest.Gateways)
+	if err := errors.Join(load.Await(ctx, paymentsInTurn), u.old.Kill(), load.Stop()); err != nil {
+		return err
+	}
+	if u.bank.Unanswered() == 0 {
+		return errors.New("no payment was under way")
+	}
+	u.say("   Of %d payments so far, %d have no answer.", len(u.bank.Payments), u.bank.Unanswered())
+	return nil
+}
+
+// startNew returns once the new program has formed every shard's epoch.
+func (u *upgrade) startNew(ctx context.Context, absent ...string) error {
+	if err := u.up(ctx, lab.Config{Absent: absent, Rogues: []string{lateLiar}}); err != nil {
+		return err
+	}
+	advice, g := fmt.Sprint("set-term rules ", reference.NewestRules), u.Manifest().Gateways[0]
+	for _, call := range [][]string{{"get", "trade"}, {"put", "trade", "EUR 900"}, {"txn", "txn.json"}, {"snapshot"}} {
+		if err := u.refused(ctx, advice, u.program, append(call, "--gateway", g.HTTP)...); err != nil {
+			return err
+		}
+	}
+	if status, err := g.Call(ctx, http.MethodGet, "/v1/status", nil); err != nil || !strings.Contains(string(status), advice) {
+		return errors.Join(errors.New("the gateway's status does not say what to do"), err)
+	}
+	return nil
+}
+
+func (u *upgrade) tryNew(ctx context.Context) error {
+	if err := u.startNew(ctx); err != nil {
+		return err
+	}
+	return errors.Join(u.AwaitVacated(ctx, u.Charter.Named(earlyLiar).ID), u.Close())
+}
+
+func (u *upgrade) goBack(ctx context.Context) (err error) {
+	if u.old, err = lab.UpReleased(ctx, u.previous, u.Dir, "--procs", "2"); err != nil {
+		return err
+	}
+	return u.audit(ctx, u.old.Manifest.Gateways[0])
+}
+
+func (u *upgrade) audit(ctx context.Context, g lab.Gateway) error {
+	made, err := u.bank.Audit(ctx, g)
+	if err == nil {
+		u.say("   %d of %d payments were made. None is lost, torn or paid twice.", made, len(u.bank.Payments))
+	}
+	return err
 }
 
 func (u *upgrade) switchRules(ctx context.Context) error {
-	if err := u.tell(ctx, u.as(lastSigner, "publish")...); err != nil {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, servesWithin)
+	defer cancel()
+	if err := u.amend(ctx, "f1 f2 f3 f4", fmt.Sprint("set-term rules ", reference.NewestRules)); err != nil {
 		return err
 	}
+	if err := u.AwaitUpgraded(ctx); err != nil {
+		return err
+	}
+	if err := u.audit(ctx, u.Manifest().Gateways[0]); err != nil {
+		return err
+	}
+	u.say("   Every record was read %v after the proposal.", time.Since(began).Round(100*time.Millisecond))
+	return nil
+}
+
+// settle has every firm that is present repeat its payments.
+func (u *upgrade) settle(ctx context.Context) error {
+	gateways := u.Manifest().Gateways
+	if err := u.bank.Repeat(ctx, gateways); err != nil {
+		return err
+	}
+	return u.audit(ctx, gateways[len(gateways)-1])
+}
+
+func (u *upgrade) verifyOld(ctx context.Context) error {
+	verifier, err := u.Program(ctx, "ledgerwatch-verify")
+	if err != nil {
+		return err
+	}
+	for _, file := range slices.Sorted(maps.Keys(u.oldFiles)) {
+		if err := u.verify(ctx, verifier, file, u.oldFiles[file]); err != nil {
+			return err
+		}
+	}
 	return u.AwaitViews(ctx, func(v lab.View) error {
-		if v.Rules != reference.NewestRules {
-			return fmt.Errorf("the rules are still %d", v.Rules)
+		if state := v.State(earlyLiar); state != "exposed" {
+			return fmt.Errorf("%s is %s", earlyLiar, state)
 		}
 		return nil
 	})
+}
+
+// bringBack starts the absent firm with the charter that it had. It also starts the load by which the rest is judged.
+func (u *upgrade) bringBack(ctx context.Context) error {
+	load := u.bank.Start(ctx, u.Manifest().Gateways)
+	err := cmp.Or(load.Await(ctx, paymentsInTurn), u.StartAll([]string{lab.CouncillorOf(absentFirm), earlyLiar, lateLiar, lab.GatewayOf(absentFirm)}))
+	if err == nil {
+		err = errors.Join(u.AwaitUpgraded(ctx), load.Await(ctx, paymentsInTurn))
+	}
+	if err := errors.Join(err, load.Stop()); err != nil {
+		return err
+	}
+	if err := u.settle(ctx); err != nil {
+		return err
+	}
+	if err := u.startLoad(); err != nil {
+		return err
+	}
+	u.trial.Excused = []string{earlyLiar}
+	return nil
 }
 
 func (u *upgrade) goBackLate(ctx context.Context) error {
@@ -123,7 +236,7 @@ func (u *upgrade) goBackLate(ctx context.Context) error {
 		return err
 	}
 	serve := []string{"serve", "--charter", u.CharterFile(), "--key", u.KeyFile(server), "--data", u.DataDir(server)}
-	if err := u.refused(ctx, "keep it", u.old, serve...); err != nil {
+	if err := u.refused(ctx, "keep it", u.oldProgram("ledgerwatch"), serve...); err != nil {
 		return err
 	}
 	if after, err := describeFiles(u.DataDir(server)); err != nil || after != before {
@@ -144,7 +257,11 @@ func describeFiles(dir string) (all string, err error) {
 }
 
 func (u *upgrade) lieLate(ctx context.Context) error {
-	lateProof, err := u.convict(ctx, lateLiar)
+	u.trial.Excused = append(u.trial.Excused, lateLiar)
+	if err := u.Rogue(lateLiar, "wrong-value"); err != nil {
+		return err
+	}
+	proof, err := saveProof(ctx, u.Directory, u.Manifest().Gateways[0], lateLiar)
 	if err != nil {
 		return err
 	}
@@ -152,39 +269,27 @@ func (u *upgrade) lieLate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(u.verify(ctx, verifier, lateProof, lab.Guilty), u.verify(ctx, u.oldVerifier, lateProof, lab.UnknownRules), u.verify(ctx, verifier, u.earlyProof, lab.Guilty))
+	return errors.Join(u.verify(ctx, verifier, proof, lab.Guilty), u.AwaitVacated(ctx, u.Charter.Named(lateLiar).ID))
 }
 
-// convict has a server lie, and returns the file with the proof once its seats have moved.
-func (u *upgrade) convict(ctx context.Context, liar string) (path string, err error) {
-	u.trial.Excused = append(u.trial.Excused, liar)
-	if err := u.Rogue(liar, "wrong-value"); err != nil {
-		return "", err
-	}
-	gateway, id := u.Manifest().Gateways[0], ""
-	err = u.Await(ctx, func() (err error) {
-		id, err = gateway.FindEvidence(ctx, liar, "deviation")
-		return err
-	})
+// saveProof reads from a server that has been told to lie, until there is a proof against it. It returns the name of that file in the directory.
+func saveProof(ctx context.Context, d *lab.Directory, g lab.Gateway, liar string) (name string, err error) {
+	file, err := bank.Provoke(ctx, g, liar)
 	if err != nil {
 		return "", err
 	}
-	file, err := gateway.EvidenceFile(ctx, id)
-	if err != nil {
-		return "", err
-	}
-	path = filepath.Join(u.Path, liar+".proof")
-	return path, errors.Join(os.WriteFile(path, file, 0o644), u.AwaitVacated(ctx, u.Charter.Named(liar).ID))
+	name = liar + ".proof"
+	return name, os.WriteFile(filepath.Join(d.Path, name), file, 0o644)
 }
 
-// verify runs a verifier on a proof, with the newest charter.
-func (u *upgrade) verify(ctx context.Context, verifier, proof string, want int) error {
+// verify runs a verifier on a file, with the newest charter.
+func (u *upgrade) verify(ctx context.Context, verifier, file string, want int) error {
 	newest := filepath.Join(u.Path, "newest.json")
 	if err := os.WriteFile(newest, u.Current(ctx).File(), 0o644); err != nil {
 		return err
 	}
-	said, err := u.Expect(ctx, want, verifier, "--charter", newest, proof)
+	said, err := u.Expect(ctx, want, verifier, "--charter", newest, file)
 	first, _, _ := strings.Cut(said, "\n")
-	u.say("   %s on %s: %s", filepath.Base(verifier), filepath.Base(proof), first)
+	u.say("   %s on %s: %s", filepath.Base(verifier), file, first)
 	return err
 }
