@@ -238,7 +238,7 @@ func TestLongATailOutlastsTheRetention(t *testing.T) {
 
 // The survivor of a `recover` seats two stand-ins, and is lost before any server has fetched its records. It returns empty, or never.
 func TestABackupIsAdvisedWhenOnlyTwoStandInsAreLeft(t *testing.T) {
-	play(t, sim.Setting{Retention: second}, func(s *scene) {
+	play(t, sim.Setting{Retention: second, Lease: shortLease}, func(s *scene) {
 		nightly := s.backUp(b)
 		s.Wait(10 * second)
 		s.loseSurvivor()

@@ -10,7 +10,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
@@ -85,9 +84,8 @@ func TestRecordsAndALedgerThatBothComeLateLoseNothing(t *testing.T) {
 	}
 }
 
-// H3605. It takes 9 s with seed 23.
+// H3605. A status that is asked of a dead server must not be awaited once that is back.
 func TestARestoreIsAdvisedPromptlyAfterAStandInIsGone(t *testing.T) {
-	knownbug.Open(t, "H3605", "only after")
 	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
 		s.standInWrites(a, nil)
 		s.Start(a)

@@ -86,6 +86,7 @@ func TestWhatAnOldDiskTakesToLoseAWrite(t *testing.T) {
 			s.Fatalf("the client that has the receipt gets %v", err)
 		}
 		s.Heal()
+		s.forget(alice) // or she waits 10 s for the status that the cut has lost
 		s.expectFrozen(c)
 		return true
 	})

@@ -101,6 +101,8 @@ func TestAWriteGetsNoReceiptForItsTwinsResult(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			play(t, sim.Setting{}, func(s *scene) {
 				scratch, paid := referencetest.Twins(s.Charter())
+				s.amend(setTerm("start", paid.Time.Wall().Format(time.RFC3339))) // their floor, which only another long search could change
+				s.Wait(5 * second)
 				s.put(bob, string(paid.Key), "UNPAID")
 				heard := s.tap()
 				send(s, scratch, paid)
