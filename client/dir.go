@@ -142,6 +142,7 @@ func (c *Client) keepSaving(logger *slog.Logger) {
 		case <-c.stopped:
 			return
 		}
+		c.shelf.save()
 		var marks []session.Mark
 		if !c.call(func() { marks = c.session.Marks() }) {
 			return

@@ -123,6 +123,7 @@ But two signatures of three are not final, and the patches for that never conver
 
 **Gateways and clients**
 
+- [stalls-and-lost-links.md](stalls-and-lost-links.md): name servers, pipes, disks and links that stopped a gateway, and how callers get to another.
 - [gateway.md](gateway.md): etcd's API and HTTP. *Partly superseded.*
 - [keeping-receipts.md](keeping-receipts.md): receipts and confirmation for every caller. *Partly superseded.*
 - [through-gateways.md](through-gateways.md): the main job beside etcd, and why shorter batches do not pay.

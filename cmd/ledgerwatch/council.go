@@ -29,7 +29,7 @@ If DIR is lost, run "council init" again, and have the firms sign "rotate-key".`
 			return err
 		}
 		cfg.Logger = d.Logger()
-		return d.Profiled(func() error { return council.Run(cmd.Context(), cfg) })
+		return d.Run(cli.StopPatience, func() error { return council.Run(cmd.Context(), cfg) })
 	}
 	cmd.AddCommand(councilInitCommand())
 	return cmd

@@ -61,6 +61,13 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	cmd, err := cli.Execute(ctx, root, args)
+	defer cli.Flush(cmd)
+	return report(cmd, err)
+}
+
+// report says why a command has failed, if it has, and returns its exit status.
+func report(cmd *cobra.Command, err error) int {
+	stderr := cmd.ErrOrStderr()
 	if err == nil {
 		return 0
 	}

@@ -50,7 +50,7 @@ func serveCommand() *cobra.Command {
 			tuning.LimitMemory(cfg.MemoryBytes, cfg.IndexBytes())
 		}
 		cfg.Processors = tuning.ForServer()
-		return d.Profiled(func() error { return backup.Run(cmd.Context(), cfg) })
+		return d.Run(cli.StopPatience, func() error { return backup.Run(cmd.Context(), cfg) })
 	}
 	return cmd
 }

@@ -85,6 +85,8 @@ func councilTable(councillors []gateway.CouncillorStatus) string {
 			figures = "-\trefused: " + m.Refused
 		case !m.Reachable:
 			figures = "-\tunreachable"
+		case m.NoTime:
+			figures += "gives no time"
 		}
 		rows = append(rows, strings.Join([]string{m.Name, m.Firm, state, figures}, "\t"))
 	}

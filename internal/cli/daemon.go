@@ -20,6 +20,7 @@ type Daemon struct {
 	level  slog.Level
 	format logFormat
 	pprof  string
+	log    *daemonLog // nil until it is asked for
 }
 
 // DaemonFlags gives a command the flags for its settings, its log and its profiles.
@@ -45,12 +46,13 @@ func (f *logFormat) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Logger returns the log that the flags ask for.
+// Logger returns the log that the flags ask for. From then on, nothing that the command writes to its standard error waits for a reader: see [Flush].
 func (d *Daemon) Logger() *slog.Logger {
-	if d.format == "json" {
-		return slog.New(slog.NewJSONHandler(d.cmd.ErrOrStderr(), &slog.HandlerOptions{Level: d.level}))
+	if d.log == nil {
+		d.log = newDaemonLog(d.cmd.ErrOrStderr(), d.format, d.level)
+		d.cmd.SetErr(d.log.out)
 	}
-	return Logger(d.cmd, d.level)
+	return slog.New(d.log)
 }
 
 // Logger returns a log of text on a command's standard error.
@@ -58,8 +60,29 @@ func Logger(cmd *cobra.Command, level slog.Level) *slog.Logger {
 	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
 }
 
-// Profiled serves profiles, if they were asked for, while run runs.
-func (d *Daemon) Profiled(run func() error) error {
+// StopPatience is how long a daemon may take to stop, beyond the time that it gives to calls under way.
+const StopPatience = 15 * time.Second
+
+// Run returns the result of run, which must end with the command's context. If it is still running after patience from then,
+// most likely in a disk that hangs, it is left behind. That is as safe as a crash.
+func (d *Daemon) Run(patience time.Duration, run func() error) error {
+	ended := make(chan error, 1)
+	go func() { ended <- d.profiled(run) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-d.cmd.Context().Done():
+	}
+	select {
+	case err := <-ended:
+		return err
+	case <-time.After(patience):
+		return fmt.Errorf("it has not stopped in %v, and so ends as in a crash: check its disk", patience)
+	}
+}
+
+// profiled serves profiles, if they were asked for, while run runs.
+func (d *Daemon) profiled(run func() error) error {
 	if d.pprof == "" {
 		return run()
 	}

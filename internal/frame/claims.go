@@ -1,6 +1,7 @@
 package frame
 
 import (
+	"cmp"
 	"errors"
 	"math/bits"
 	"strings"
@@ -32,8 +33,9 @@ type ClaimsAsk struct {
 	// Receipts asks for that of each claim's ledger. Only a client that keeps the claims needs them, and they would be most of a watcher's work.
 	Receipts bool
 	// Fresh says that the query's revision was chosen to lie above every answered write. The client wants to hear [Stale] if it may not.
-	Fresh bool
-	Parts []Part
+	Fresh  bool
+	Parts  []Part
+	Detour Detour
 }
 
 // A Part is what a [ClaimsAsk] wants of one shard.
@@ -49,7 +51,7 @@ type Part struct {
 func (*ClaimsAsk) kind() kind { return kindClaimsAsk }
 
 func (f *ClaimsAsk) append(b []byte, _ *coder) []byte {
-	b = wire.AppendBool(reference.AppendBound(f.Query.Append(wire.AppendUint(b, f.ID)), f.Stop), f.Quiet)
+	b = wire.AppendBool(reference.AppendBound(f.Query.Append(wire.AppendUint(f.Detour.append(b), f.ID)), f.Stop), f.Quiet)
 	return wire.AppendList(wire.AppendBool(wire.AppendBool(b, f.Receipts), f.Fresh), f.Parts, func(p *Part, b []byte) []byte {
 		b = wire.AppendBytes(wire.AppendUint(wire.AppendUint(b, p.Shard), p.Epoch), []byte(p.Start))
 		return wire.AppendBool(wire.AppendCount(wire.AppendCount(append(b, byte(p.Detail)), p.Lines), p.Bytes), p.Advances)
@@ -57,6 +59,9 @@ func (f *ClaimsAsk) append(b []byte, _ *coder) []byte {
 }
 
 func (f *ClaimsAsk) read(r *wire.Reader, c *coder) {
+	if f.Detour.read(r, c); f.Detour.isBetweenServers() != c.checker.Charter().Is(c.from, charter.Server) {
+		r.Fail("a server asks for claims only for a client, and a client only for itself")
+	}
 	f.ID = r.Uint()
 	f.Query.Read(r)
 	f.Stop, f.Quiet, f.Receipts, f.Fresh = reference.ReadBound(r), r.Bool(), r.Bool(), r.Bool()
@@ -81,6 +86,7 @@ type Claims struct {
 	Claims   []Claim
 	Parcel   *sealing.Parcel // of the claims' statements, if there are any
 	Declines []Decline
+	Detour   Detour
 }
 
 // A Claim is one with what a reader needs beside it.
@@ -144,7 +150,7 @@ func (f *Claims) size() (size int) {
 }
 
 func (f *Claims) append(b []byte, c *coder) []byte {
-	b = wire.AppendList(f.Query.Append(wire.AppendUint(b, f.ID)), f.Declines, func(d *Decline, b []byte) []byte {
+	b = wire.AppendList(f.Query.Append(wire.AppendUint(f.Detour.append(b), f.ID)), f.Declines, func(d *Decline, b []byte) []byte {
 		return wire.AppendUint(append(wire.AppendUint(b, d.Shard), byte(d.Why)), d.Revision)
 	})
 	b = wire.AppendList(b, f.Claims, func(m *Claim, b []byte) []byte {
@@ -161,6 +167,7 @@ func (f *Claims) append(b []byte, c *coder) []byte {
 }
 
 func (f *Claims) read(r *wire.Reader, c *coder) {
+	f.Detour.read(r, c)
 	f.ID, f.Query = r.Uint(), new(reference.Query)
 	f.Query.Read(r)
 	f.Declines = wire.ReadList(r, MaxParts, func(d *Decline, r *wire.Reader) {
@@ -201,8 +208,8 @@ func (m *Claim) check() error {
 }
 
 func (f *Claims) open(c *coder) error {
-	if f.Parcel.Seal.Server != c.from || len(f.Parcel.Path.Siblings)+bits.Len(MaxParts) > merkle.MaxPath {
-		return errors.New("claims that their sender has not sealed, or that lie too deep to be shown")
+	if f.Parcel.Seal.Server != cmp.Or(f.Detour.Server, c.from) || len(f.Parcel.Path.Siblings)+bits.Len(MaxParts) > merkle.MaxPath {
+		return errors.New("claims that their maker has not sealed, or that lie too deep to be shown")
 	}
 	f.Parcel.Statements = make([][]byte, len(f.Claims))
 	for i := range f.Claims {

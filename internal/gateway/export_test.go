@@ -33,3 +33,6 @@ func (g *Gateway) Methods() []string { return slices.Sorted(maps.Keys(g.etcdServ
 var Causes = causes
 
 var DiskWarnings = diskWarnings
+
+// Handicap says why the gateway sends writes to another, if it does.
+func (g *Gateway) Handicap() string { return g.lookout.handicap(true) }

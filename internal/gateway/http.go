@@ -62,11 +62,11 @@ func (g *Gateway) routes() map[string]route {
 		"POST /v1/charter":   g.clerk.amend,
 		"GET /v1/history":    g.history.serve,
 
-		"GET " + RangePath:     g.serveRange,
-		"GET " + WatchPath:     g.serveWatch,
-		"POST " + SnapshotPath: g.serveSnapshot,
+		"GET " + RangePath:     g.failingOver(g.serveRange),
+		"GET " + WatchPath:     g.failingOver(g.serveWatch),
+		"POST " + SnapshotPath: g.failingOver(g.serveSnapshot),
 
-		"POST /v1/shards/{shard}/page": g.servePage,
+		"POST /v1/shards/{shard}/page": g.failingOver(g.servePage),
 		"POST " + LoadPath:             g.serveLoad,
 
 		"POST " + TxnPath: g.serveTxn,
@@ -116,6 +116,9 @@ func (g *Gateway) httpHandler() http.Handler {
 		}
 		for prefix, serve := range keyed {
 			if key, ok := strings.CutPrefix(r.URL.Path, prefix); ok && (prefix == KeyPath || isRead(r)) {
+				if problem := g.readRefusal(r); problem != nil && prefix == HistoryPath {
+					return problem
+				}
 				return serve(w, r, takeKey(r, key))
 			} else if ok {
 				return unrouted(w, r)

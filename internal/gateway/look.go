@@ -14,11 +14,14 @@ const lookEvery = time.Second // as often as the client polls
 
 // A lookout keeps the gateway's view of the union, for its operators and its operations.
 type lookout struct {
-	client  *client.Client
-	self    *charter.Member
-	logger  *slog.Logger
-	history *history
-	seen    atomic.Pointer[glance] // at the last look
+	client   *client.Client
+	self     *charter.Member
+	logger   *slog.Logger
+	history  *history
+	receipts *receipts              // nil unless they are kept
+	seen     atomic.Pointer[glance] // at the last look
+
+	hasServed atomic.Bool // a shard has served it
 }
 
 // A glance is what the gateway noted at its last look, so that operations need not ask the client.
@@ -31,6 +34,12 @@ type glance struct {
 func (l *lookout) seemsToServe(key []byte) bool {
 	shards, shard := l.seen.Load().shards, l.client.Charter().ShardOf(key)
 	return int(shard) < len(shards) && shards[shard].Serving
+}
+
+func (l *lookout) noteServed() {
+	if !l.hasServed.Load() {
+		l.hasServed.Store(true)
+	}
 }
 
 // anyServes reports whether any shard served at the last look.
@@ -77,6 +86,9 @@ func (l *lookout) look() {
 		union = rates{union.served + s.rates.served, union.data + s.rates.data, union.audit + s.rates.audit}
 	}
 	l.seen.Store(&glance{seen, status.Shards})
+	if l.anyServes() {
+		l.noteServed()
+	}
 	if failed, last := l.history.sample(now, union, status.AuditLag); failed > 0 {
 		l.logger.Warn("operations failed", "count", failed, "last_outcome", last.Outcome, "last_error", last.Reason)
 	}

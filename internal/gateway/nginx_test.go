@@ -112,7 +112,9 @@ func TestToolsNginxRepeatsNoWrite(t *testing.T) {
 		{answers, answers, http.Header{gateway.IdempotencyHeader: {""}}, "v", 400}, // A2224
 		{dies, dies, http.Header{}, "v", 504},
 		{dies, refuses, http.Header{}, "v", 504},
-		{refuses, answers, http.Header{}, "v", 503},
+		{refuses, answers, http.Header{}, "v", 200},
+		{refuses, dies, http.Header{}, "v", 504},
+		{refuses, refuses, http.Header{}, "v", 503},
 	} {
 		fates[0].Store(c.first)
 		fates[1].Store(c.second)

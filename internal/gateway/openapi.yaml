@@ -713,7 +713,8 @@ components:
         name: {type: string}
         firm: {type: string}
         reachable: {type: boolean, description: It answers this gateway.}
-        voting: {type: boolean, description: "It has caught up, and is in touch with enough others to decide."}
+        voting: {type: boolean, description: "It has caught up, and is in touch with enough others to decide, and gives the union's time."}
+        no_time: {type: boolean, description: It is not counted only because it gives no time.}
         height: {type: integer, description: Of its log.}
         build: {$ref: "#/components/schemas/Build"}
         refused: {type: string, description: As for a server.}

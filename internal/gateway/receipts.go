@@ -2,16 +2,20 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"net/http"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/archive"
 	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/stall"
 )
 
 // ReceiptsPath comes before a key in the URL of its kept receipts, as [KeyPath] does.
@@ -44,10 +48,11 @@ type Archive interface {
 type receipts struct {
 	archive Archive
 
-	mu      sync.Mutex
-	waiting []unkept // no more than the calls under way
-	wake    chan struct{}
-	stopped chan struct{}
+	mu          sync.Mutex
+	waiting     []unkept                  // no more than the calls under way, and those of one timeout while the disk hangs
+	storedSince atomic.Pointer[time.Time] // when the batch under way began, or nil
+	wake        chan struct{}
+	stopped     chan struct{}
 }
 
 // An unkept is a write, or a transaction with its writes, whose caller waits for the disk.
@@ -70,19 +75,19 @@ func newReceipts(a Archive) *receipts {
 }
 
 // keeping returns an ending for a write, which keeps its receipt and then calls then.
-func (k *receipts) keeping(op client.Op, then ending) ending {
+func (k *receipts) keeping(op client.Op, deadline time.Time, then ending) ending {
 	return func(result *client.Result, problem *Problem) {
 		if problem != nil || !result.Changed {
 			then(result, problem)
 			return
 		}
 		write := archive.Receipt{Key: op.Key, Revision: result.Index, Op: op.Kind.String()}
-		k.keep(unkept{[]archive.Receipt{write}, result, result.Repeated, func(problem *Problem) { then(result, problem) }})
+		k.keep(deadline, unkept{[]archive.Receipt{write}, result, result.Repeated, func(problem *Problem) { then(result, problem) }})
 	}
 }
 
 // keepTxn keeps a transaction's receipt under each key that it has changed, and then calls then.
-func (k *receipts) keepTxn(txn *client.Txn, result *client.TxnResult, then func(*client.TxnResult, *Problem)) {
+func (k *receipts) keepTxn(txn *client.Txn, result *client.TxnResult, deadline time.Time, then func(*client.TxnResult, *Problem)) {
 	var writes []archive.Receipt
 	for i, a := range txn.Actions(result.Branch) {
 		if a.Kind != client.Get && (a.Kind != client.Delete || result.Effects[i].Found) {
@@ -93,10 +98,43 @@ func (k *receipts) keepTxn(txn *client.Txn, result *client.TxnResult, then func(
 		then(result, nil)
 		return
 	}
-	k.keep(unkept{writes, result, result.Repeated, func(problem *Problem) { then(result, problem) }})
+	k.keep(deadline, unkept{writes, result, result.Repeated, func(problem *Problem) { then(result, problem) }})
 }
 
-func (k *receipts) keep(u unkept) {
+// diskPatience is how long the disk may take for one batch before it is said to hang.
+const diskPatience = time.Second
+
+const diskHangs = "the disk that keeps this gateway's receipts does not answer"
+
+var (
+	errDiskHangs = Refused.Because("%v (%s); it is safe to send again", client.ErrRefused, diskHangs)
+	errUnkept    = unkeptBecause(diskHangs)
+)
+
+func unkeptBecause(why any) *Problem {
+	return Unknown.Because("outcome unknown: the write was accepted, but its receipt could not be kept (%v); do not send it again, but read the key", why)
+}
+
+// stalledFor returns how long the disk has been at work on one batch.
+func (k *receipts) stalledFor() time.Duration {
+	if k == nil {
+		return 0
+	}
+	if since := k.storedSince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}
+
+// keep tells the caller by its deadline, though the receipt may be kept later.
+func (k *receipts) keep(deadline time.Time, u unkept) {
+	tell := u.then
+	late := time.AfterFunc(max(time.Until(deadline), session.TickEvery), func() { tell(errUnkept) })
+	u.then = func(problem *Problem) {
+		if late.Stop() {
+			tell(problem)
+		}
+	}
 	k.mu.Lock()
 	k.waiting = append(k.waiting, u)
 	k.mu.Unlock()
@@ -112,6 +150,7 @@ func (k *receipts) store() {
 	k.waiting = nil
 	k.mu.Unlock()
 	entries, now := make([]archive.Receipt, 0, len(batch)), time.Now()
+	k.storedSince.Store(&now)
 	for _, repeats := range []bool{false, true} {
 		for _, u := range batch {
 			if u.isRepeat != repeats || k.isRedundant(u, entries) {
@@ -126,8 +165,9 @@ func (k *receipts) store() {
 	}
 	var problem *Problem
 	if err := k.archive.Add(entries); err != nil {
-		problem = Unknown.Because("outcome unknown: the write was accepted, but its receipt could not be kept (%v); do not send it again, but read the key", err)
+		problem = unkeptBecause(err)
 	}
+	k.storedSince.Store(nil)
 	for _, u := range batch {
 		u.then(problem)
 	}
@@ -157,6 +197,27 @@ var (
 	errBefore  = Invalid.Because("give before as a revision, like before=17")
 )
 
+// mostReads of the archive may be under way, or hang.
+const mostReads = 64
+
+// fromDisk waits for a read of the archive until the call's time is over. After an error, the caller must not use what that reads into.
+func (h *historian) fromDisk(read func() error) error {
+	began := time.Now()
+	select {
+	case h.reads <- struct{}{}:
+	case <-time.After(h.timeout):
+		return errors.New(diskHangs)
+	}
+	result, ok := stall.Within(h.timeout-time.Since(began), func() error {
+		defer func() { <-h.reads }()
+		return read()
+	})
+	if !ok {
+		return errors.New(diskHangs)
+	}
+	return result
+}
+
 func (h *historian) serveReceipts(w http.ResponseWriter, r *http.Request, key []byte) *Problem {
 	query, problem := front.Query(r, "before")
 	if problem = cmp.Or(problem, check(client.Op{Key: key})); problem != nil {
@@ -171,7 +232,11 @@ func (h *historian) serveReceipts(w http.ResponseWriter, r *http.Request, key []
 	} else if err != nil {
 		return errBefore
 	}
-	list, err := h.archive.Find(key, before, ReceiptsPage)
+	var list []archive.Receipt
+	err = h.fromDisk(func() (err error) {
+		list, err = h.archive.Find(key, before, ReceiptsPage)
+		return err
+	})
 	if err != nil {
 		return Refused.Because("cannot read the receipts: %v", err)
 	}

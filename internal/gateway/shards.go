@@ -120,7 +120,9 @@ func (l *lookout) ailment() string {
 	case serving(status) == 0:
 		return "no shard serves this gateway: see `ledgerwatch status`"
 	case !status.KnowsTime:
-		return "too few councillors tell this gateway the union's time: see `ledgerwatch status`"
+		return noTime
 	}
-	return ""
+	return l.handicap(true)
 }
+
+const noTime = "too few councillors tell this gateway the union's time: see `ledgerwatch status`"

@@ -85,6 +85,7 @@ type CouncillorStatus struct {
 	Firm      string       `json:"firm"`
 	Reachable bool         `json:"reachable"`
 	Voting    bool         `json:"voting"`
+	NoTime    bool         `json:"no_time,omitempty"`
 	Height    uint64       `json:"height"`
 	Build     client.Build `json:"build,omitzero"`
 	Refused   string       `json:"refused,omitempty"`
@@ -252,7 +253,7 @@ func describeCouncil(polled client.Status) Council {
 	council := Council{Voting: polled.Voting, Quorum: polled.Quorum, Councillors: []CouncillorStatus{}}
 	for _, m := range polled.Councillors {
 		council.Councillors = append(council.Councillors, CouncillorStatus{
-			Name: m.Name, Firm: m.Firm, Reachable: m.Reachable, Voting: m.Voting, Height: m.Height, Build: m.Build, Refused: textOf(m.Refused),
+			Name: m.Name, Firm: m.Firm, Reachable: m.Reachable, Voting: m.Voting, NoTime: m.NoTime, Height: m.Height, Build: m.Build, Refused: textOf(m.Refused),
 		})
 	}
 	return council
@@ -283,7 +284,7 @@ func (c Council) remedy() string {
 	case silent != nil:
 		return "Start or reconnect " + strings.Join(silent, ", ") + "."
 	case idle != nil:
-		return "See that " + strings.Join(idle, ", ") + " can reach the other councillors."
+		return "See that " + strings.Join(idle, ", ") + " can reach the other councillors and write to disk, and read the log."
 	}
 	return "It takes four firms to have a councillor to spare."
 }

@@ -41,6 +41,7 @@ type historian struct {
 	client  *client.Client
 	archive Archive // nil unless receipts are kept
 	timeout time.Duration
+	reads   chan struct{} // has a token for each read of the archive that is under way
 }
 
 // pageValueBytes is the size of values after which a [Page] ends.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,9 +47,9 @@ type claimsAsk struct {
 func (r *readers) take(from transport.Peer, f *frame.ClaimsAsk) {
 	now, firm := r.n.setup.Now(), r.n.charter().Member(from.Member).Firm
 	query := f.Query.Append(nil)
-	a := &claimsAsk{ClaimsAsk: f, from: from, query: wire.Sum(query), at: now, lookedAt: now, waiting: slices.Clone(f.Parts), bytes: askBytes + len(query)}
-	for i := range f.Parts {
-		a.bytes += partBytes + len(f.Parts[i].Start)
+	a := &claimsAsk{ClaimsAsk: f, from: from, query: wire.Sum(query), at: now, lookedAt: now, waiting: slices.Clone(f.Parts), bytes: bytesOf(f, len(query))}
+	if f.Detour.IsTaken() { // only a member that holds a shard itself is believed about who reads it
+		a.waiting = slices.DeleteFunc(a.waiting, func(p frame.Part) bool { return !r.n.sharesShard(p.Shard, from.Member) })
 	}
 	i := slices.IndexFunc(r.firms, func(q *firmAsks) bool { return q.firm == firm })
 	if i < 0 {
@@ -58,6 +59,15 @@ func (r *readers) take(from transport.Peer, f *frame.ClaimsAsk) {
 		q.dropRepeated(a)
 		q.asks, q.bytes = append(q.asks, a), q.bytes+a.bytes
 	}
+}
+
+// bytesOf returns what an ask counts for, given the length of its query.
+func bytesOf(f *frame.ClaimsAsk, query int) int {
+	bytes := askBytes + query
+	for i := range f.Parts {
+		bytes += partBytes + len(f.Parts[i].Start)
+	}
+	return bytes
 }
 
 // dropRepeated forgets the parts that an impatient client now asks for again. To answer both would make it wait longer still.
@@ -208,8 +218,8 @@ func (r *readers) next() *claimsAsk {
 
 // answer makes one frame, of at least one part.
 func (r *readers) answer(a *claimsAsk, clock reference.Time, isLate func() bool) {
-	f := &frame.Claims{ID: a.ID, Query: &a.Query}
-	if terms := r.n.charter(); a.allowedBy != terms && a.Query.Spans.AreReadable(terms, a.from.Member) {
+	f := &frame.Claims{ID: a.ID, Query: &a.Query, Detour: a.Detour}
+	if terms := r.n.charter(); a.allowedBy != terms && a.Query.Spans.AreReadable(terms, cmp.Or(a.Detour.Reader.Member, a.from.Member)) {
 		a.allowedBy = terms
 	}
 	for size, again := 0, true; again; again = len(a.ready) > 0 && size < frame.MaxPartBytes && !isLate() {

@@ -60,7 +60,7 @@ func (r *round) begin() {
 }
 
 func (r *round) ask(parts []*part) {
-	s, byServer := r.s, map[charter.ID][]frame.Part{}
+	s, byWay := r.s, map[way][]frame.Part{}
 	draw := r.draw()
 	for _, p := range parts {
 		h := &s.shards[p.Shard]
@@ -71,22 +71,29 @@ func (r *round) ask(parts []*part) {
 			continue
 		}
 		supplier, spared := s.choosePair(h, r.Query.Through, draw)
-		for seat, id := range p.epoch.Seats.Servers() {
+		for seat := range p.epoch.Seats {
 			want := p.Part
 			if want.Epoch = p.epoch.Number; p.tries == 0 && spared >= 0 && seat != supplier {
 				want.Detail = reference.NoRows
 			}
 			if isWanted := p.tries > 0 || seat != spared; isWanted && (p.claims[seat] == nil || p.claims[seat].Detail != p.Detail) {
-				p.asked[seat], byServer[id] = true, append(byServer[id], want)
+				p.asked[seat] = true
+				for _, w := range s.waysTo(p, seat, p.askedAt) {
+					byWay[w] = append(byWay[w], want)
+					if w.detour != 0 && r.Fresh {
+						s.checkClock(h)
+					}
+				}
 			}
 		}
 		p.tries++
 	}
-	for _, id := range slices.Sorted(maps.Keys(byServer)) {
-		for some := range slices.Chunk(byServer[id], frame.MaxParts) {
+	inOrder := func(a, b way) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.detour, b.detour)) }
+	for _, w := range slices.SortedFunc(maps.Keys(byWay), inOrder) {
+		for some := range slices.Chunk(byWay[w], frame.MaxParts) {
 			f := r.ClaimsAsk
-			f.Parts = some
-			s.send(id, &f)
+			f.Parts, f.Detour.Server = some, w.detour
+			s.send(w.first, &f)
 		}
 	}
 }
@@ -131,6 +138,9 @@ func (r *round) tick(now time.Duration) {
 		case !p.isOpen():
 		case h.mark.Alarm != "":
 			r.fail(failure(ErrGoneBack, h, h.mark.Alarm))
+			return
+		case r.Fresh && h.checkedClock > r.Query.Through:
+			r.endBy(frame.Decline{Why: frame.Stale, Revision: h.checkedClock})
 			return
 		case p.epoch != h.epoch(), p.tries == 1 && r.s.hasAskedInVain(p):
 			again = append(again, p)
@@ -199,6 +209,12 @@ func (s *Session) takeClaims(from *peer, f *frame.Claims, now time.Duration) {
 	r := s.rounds[f.ID]
 	if r == nil || !f.Query.Equal(&r.Query) {
 		return
+	}
+	if f.Detour.IsTaken() {
+		if !r.admitsDetour(f) {
+			return
+		}
+		from, f = s.peer(f.Detour.Server), sealedPartOf(f)
 	}
 	var again []*part
 	askAll := func(p *part) {

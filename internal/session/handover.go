@@ -29,7 +29,7 @@ func (s *Status) CheckCouncil(next *charter.Charter) error {
 
 // takesPart reports whether a councillor can be expected to get the next block. One that does not vote while others do is cut off or behind.
 func (s *Status) takesPart(m CouncillorStatus) bool {
-	return m.Reachable && (m.Voting || s.Voting == 0)
+	return m.Reachable && (m.Voting || m.NoTime || s.Voting == 0)
 }
 
 // AbsentCouncillors returns those that would miss the next block.

@@ -78,6 +78,8 @@ type CouncillorStatus struct {
 	// Voting says that it has caught up, and is in touch with enough others to decide. If this
 	// client cannot reach it, that is the word of servers of two firms.
 	Voting bool
+	// NoTime says that it would be Voting, but has for some seconds answered without the union's time, which every write needs.
+	NoTime bool
 	Height uint64 // of its log
 }
 
@@ -132,9 +134,14 @@ func (s *Session) Status(since time.Duration) Status {
 		if !one.Voting && !one.Reachable {
 			view.silentCouncillors = append(view.silentCouncillors, id)
 		}
+		if one.Voting && one.Reachable && p.timelessSince != 0 && now-p.timelessSince >= timelessFor {
+			one.Voting, one.NoTime = false, true
+		}
+		if one.Voting {
+			status.Voting++
+		}
 		status.Councillors = append(status.Councillors, one)
 	}
-	status.Voting = len(status.Councillors) - len(view.notVoting)
 	for i := range s.shards {
 		status.Shards[i] = view.describe(&s.shards[i], s.membersOf(&s.shards[i]))
 		if h := &status.Shards[i]; view.mayNeedRescue(h) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/clock"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 )
@@ -36,6 +37,23 @@ func TestStatusOfAServingShard(t *testing.T) {
 		if server.Reachable == w.dead[server.ID] || (server.Leads == 1) != (server.ID == m[0]) {
 			t.Errorf("%+v", server)
 		}
+	}
+}
+
+func TestACouncillorThatGivesNoTimeIsNotCounted(t *testing.T) {
+	w := newWorld(t, 1)
+	stuck := w.union.Charter().Councillors()[0]
+	w.poll()
+	w.isTimeless = true
+	w.tell(stuck, &frame.Time{Reply: clock.Reply{State: clock.Serving, Number: 7, Reserve: 7}}) // as while its disk hangs
+	w.run(3 * clock.Span)
+	if status := w.poll(); status.Voting != 3 || !status.Councillors[0].NoTime {
+		t.Errorf("%+v", status.Councillors)
+	}
+	w.isTimeless = false
+	w.run(time.Second)
+	if status := w.poll(); status.Voting != 4 {
+		t.Errorf("once it is back: %+v", status.Councillors)
 	}
 }
 

@@ -147,6 +147,11 @@ func (s *Session) whyNotPassed() string {
 
 func (s *Session) takeTime(from *peer, f *frame.Time, now time.Duration) {
 	s.clock().Hear(now, from.id, f.Reply)
+	if isPromise := f.Reply.State == clock.Serving && f.Reply.Number < f.Reply.Reserve; isPromise {
+		from.timelessSince = 0
+	} else {
+		from.timelessSince = cmp.Or(from.timelessSince, now)
+	}
 	s.releaseWaits()
 }
 

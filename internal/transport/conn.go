@@ -39,13 +39,15 @@ type conn struct {
 	heardAt atomic.Int64 // when bytes of a frame last came, as a time.Duration since epoch
 	// sendOnly marks a server's connection to a server. It is read all the same,
 	// to learn of its end before a frame is lost to it.
-	sendOnly bool
-	queue    *queue // nil if nothing is ever sent on it
+	sendOnly  bool
+	dialledAt time.Time // zero if the peer has dialled
+	queue     *queue    // always empty on a server's connection from a server
 
 	// These belong to whoever reads: the connection's goroutine, or a sweep.
 	in      *bufio.Reader
 	partial []byte // a frame that has begun to come, with room for the rest
 	loan    loan
+	beats   int
 }
 
 // exchange reads and writes frames until the connection ends, and says why it
@@ -192,7 +194,13 @@ func (c *conn) peekSize() (size, prefix int, err error) {
 		switch size, prefix := binary.Uvarint(b); {
 		case err != nil:
 			return 0, 0, err
-		case c.sendOnly:
+		case string(b) == beat:
+			if c.beats++; c.beats > c.mostBeats() {
+				return 0, 0, errors.New("the peer beats too fast")
+			}
+			_, _ = c.in.Discard(n)
+			n = 0
+		case c.sendOnly && string(b) != beat[:1]:
 			return 0, 0, errBackwards
 		case prefix < 0 || size > MaxFrame:
 			return 0, 0, fmt.Errorf("the peer announced a frame of more than %d bytes", MaxFrame)

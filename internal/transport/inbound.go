@@ -158,6 +158,8 @@ func (t *Transport) serveServer(c *conn, from *caller, number uint64) error {
 		return errReplaced
 	}
 	defer t.inbound.vacate(s, number)
+	c.queue = new(queue)
+	c.keepBeating(c.queue)
 	for lane := range lanes {
 		if l := t.link(c.peer.Member, lane); l != nil {
 			l.hurry()
@@ -211,6 +213,7 @@ func (t *Transport) serveClient(c *conn, from *caller, client *charter.Member) e
 	}
 	q := newQueue(&firms.sending)
 	t.inbound.replies.Store(c.peer, q)
+	c.keepBeating(q)
 	err := c.exchange(q, 0)
 	t.inbound.replies.Delete(c.peer)
 	q.close()

@@ -31,6 +31,7 @@ type link struct {
 	lane  Lane
 	queue *queue
 	retry chan struct{} // a reason to think that a dial would now succeed
+	turn  int           // which of a name's addresses is tried first; the next, after one that connects but is not the server
 
 	mu      sync.Mutex
 	address string                  // of the latest attempt
@@ -132,19 +133,14 @@ func (l *link) attempt() (lasted time.Duration, why error) {
 	defer end(nil)
 	l.mu.Lock()
 	address := t.route(l.to)
-	l.address, l.abort, l.calling = address, end, time.Now()
+	l.address, l.abort = address, end
 	l.mu.Unlock()
 	failed := func(err error) (time.Duration, error) {
 		end(err)
 		return 0, context.Cause(ctx)
 	}
 
-	dialling, cancel := context.WithTimeout(ctx, t.timing.handshake)
-	defer cancel()
-	raw, err := new(net.Dialer).DialContext(dialling, "tcp", address)
-	l.mu.Lock()
-	l.calling = time.Time{}
-	l.mu.Unlock()
+	raw, err := l.dial(ctx, address)
 	if err != nil {
 		return failed(err)
 	}
@@ -154,7 +150,10 @@ func (l *link) attempt() (lasted time.Duration, why error) {
 	c.socket = newSocket(raw, t.timing.stall)
 	c.tls = tls.Client(c.socket, t.tlsConfig([]string{t.protocols()[l.lane]}, l.to))
 	c.sendOnly = listens(t.self)
-	if err := c.tls.HandshakeContext(dialling); err != nil {
+	handshaking, cancel := context.WithTimeout(ctx, t.timing.handshake)
+	defer cancel()
+	if err := c.tls.HandshakeContext(handshaking); err != nil {
+		l.turn++
 		return failed(err)
 	}
 	if err := t.admit(l.to, c.tls.ConnectionState()); err != nil {
@@ -168,9 +167,26 @@ func (l *link) attempt() (lasted time.Duration, why error) {
 	} else if listens(t.self) {
 		idle = t.timing.fastIdle
 	}
-	began := time.Now()
+	c.dialledAt = time.Now()
+	c.endOnSilence()
 	why = c.exchange(l.queue, idle)
-	return max(time.Since(began), 1), why
+	return max(time.Since(c.dialledAt), 1), why
+}
+
+func (l *link) dial(ctx context.Context, address string) (net.Conn, error) {
+	addresses, err := l.t.resolve(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	l.noteCalling(time.Now())
+	defer l.noteCalling(time.Time{})
+	return l.t.connect(ctx, addresses, l.turn)
+}
+
+func (l *link) noteCalling(since time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.calling = since
 }
 
 // hurry says that the server has just connected, so the way to it is open. A call that was made while

@@ -11,12 +11,13 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/stall"
 	"quayside.example/ledgerwatch/internal/textfile"
 )
 
-// No frame is sent by routes older than routesFresh. The file is looked at when
+// No frame is sent by routes older than routesFresh, unless the file takes over routesPatience to read. The file is looked at when
 // one is sent, and only seldom otherwise, so that an idle member can sleep.
-const routesFresh, routesPoll = 100 * time.Millisecond, 2 * time.Second
+const routesFresh, routesPatience, routesPoll = 100 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second
 
 // route returns where to dial a server. A wrong route can only lose frames:
 // whoever answers must still hold the server's key.
@@ -45,7 +46,10 @@ type routesFile struct {
 
 	mu       sync.Mutex
 	polledAt time.Time
-	seen     fs.FileInfo // nil while the file is missing
+	polling  stall.Job
+
+	// These belong to that job.
+	seen fs.FileInfo // nil while the file is missing
 	// settled is set once the file has been read twice unchanged. Timestamps are
 	// coarse, so a write just after the first read may leave no other trace.
 	settled bool
@@ -73,7 +77,7 @@ func (f *routesFile) refresh() {
 	defer f.mu.Unlock()
 	if time.Since(f.polledAt) >= routesFresh {
 		f.polledAt = time.Now()
-		f.poll()
+		f.polling.Do(routesPatience, f.poll)
 	}
 }
 

@@ -49,6 +49,7 @@ type chain struct {
 	screen     screen
 	isStopping atomic.Bool
 	isResting  atomic.Bool
+	decided    atomic.Int64 // the height of the last block
 	ticks      int
 	started    []func() error // what stops each part
 }
@@ -170,6 +171,7 @@ func (c *chain) run(p part) error {
 }
 
 func (c *chain) beat() {
+	c.log.abstains.Store(c.signer.givenUp.Load() > c.decided.Load())
 	if c.ticks++; c.isResting.Load() && c.ticks%restingBeats != 1 {
 		return
 	}
@@ -231,6 +233,7 @@ func (a application) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlo
 			v.Bytes, _ = s2.Decode(nil, r.Txs[0])
 		}
 	}
+	a.chain.decided.Store(r.Height)
 	a.chain.log.cfg.Decide(v)
 	return &abci.ResponseFinalizeBlock{TxResults: slices.Repeat([]*abci.ExecTxResult{{}}, len(r.Txs))}, nil
 }
@@ -247,6 +250,10 @@ func (l logger) With(...any) cmtlog.Logger { return l }
 func (l logger) Error(message string, fields ...any) {
 	if message == "CONSENSUS FAILURE!!!" {
 		offer(l.log.failed, fmt.Errorf("consensus has panicked: %v", fields))
+	}
+	if message == "failed flushing WAL to disk" { // it would go on to propose
+		l.signer.isUnsynced.Store(true)
+		offer(l.log.failed, errors.New("cannot sync the write-ahead log: check the disk and its free space"))
 	}
 	for _, field := range fields {
 		err, _ := field.(error)

@@ -3,6 +3,7 @@ package comet
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -104,6 +105,33 @@ func TestDamageInsideTheOpenHeightIsNotTakenForATornTail(t *testing.T) {
 				t.Errorf("a vote at the next height: %v", err)
 			}
 		})
+	}
+}
+
+// The library proposes though it could not sync its log. That once cost the councillor its votes at the height, and a bare quorum its next decision.
+func TestAFullDiskAtAProposalCostsNoVote(t *testing.T) {
+	v := newVoter(t)
+	c := &chain{log: New(Config{Logger: slog.New(slog.DiscardHandler)}), signer: v.start()}
+	v.must(appendWAL(v.wal, types.EventDataRoundState{Step: "propose"}))
+	v.edit(func(b []byte) []byte { return b[:len(b)-3] })
+	logger{c}.Error("failed flushing WAL to disk")
+	if err := c.signer.SignProposal("chain", &pb.Proposal{Height: 8}); err == nil || len(c.log.failed) == 0 {
+		t.Errorf("the proposal: %v, with %d failures", err, len(c.log.failed))
+	}
+	v.must(v.start().SignVote("chain", v.ballot(8, 0, 'a')))
+}
+
+func TestALogSaysWhileItAbstains(t *testing.T) {
+	v := newVoter(t)
+	v.must(v.start().SignVote("chain", v.ballot(8, 0, 'a')))
+	v.edit(func([]byte) []byte { return nil })
+	v.start()
+	c := &chain{log: New(Config{}), signer: v.start()}
+	for decided := int64(7); decided <= 8; decided++ {
+		c.decided.Store(decided)
+		if c.beat(); c.log.Abstains() != (decided == 7) {
+			t.Errorf("after block %d, it says %v", decided, c.log.Abstains())
+		}
 	}
 }
 

@@ -49,12 +49,13 @@ type Config struct {
 
 // A Log is a [councillor.Log]. It is safe for concurrent use.
 type Log struct {
-	cfg    Config
-	begun  chan councillor.Term // the newest term that Run has not seen
-	failed chan error
-	wanted atomic.Bool
-	wake   chan struct{}
-	heard  sync.Map // a charter.ID to the time.Time of its last message
+	cfg      Config
+	begun    chan councillor.Term // the newest term that Run has not seen
+	failed   chan error
+	wanted   atomic.Bool
+	abstains atomic.Bool // as of the chain's last beat
+	wake     chan struct{}
+	heard    sync.Map // a charter.ID to the time.Time of its last message
 
 	mu    sync.RWMutex // held for reading while a message is handed to the chain
 	chain *chain       // or nil
@@ -97,6 +98,9 @@ func (l *Log) Want(wanted bool) {
 		offer(l.wake, struct{}{})
 	}
 }
+
+// Abstains implements [councillor.Log].
+func (l *Log) Abstains() bool { return l.abstains.Load() }
 
 // Receive takes a message from another councillor. It may wait for the library.
 func (l *Log) Receive(from charter.ID, message []byte) {

@@ -22,12 +22,15 @@ import (
 // A signer never signs two things for one step, and never goes back. It replaces the library's,
 // which renames its state into place without syncing the folder.
 type signer struct {
-	key    crypto.PrivKey
-	db     dbm.DB
-	failed chan error
-	wal    string       // the file of the write-ahead log, which the library syncs before it asks for a signature
-	floor  atomic.Int64 // it signs nothing at this height or below
-	last   signed
+	key     crypto.PrivKey
+	db      dbm.DB
+	failed  chan error
+	wal     string       // the file of the write-ahead log, which the library syncs before it asks for a signature
+	floor   atomic.Int64 // it signs nothing at this height or below
+	last    signed
+	givenUp atomic.Int64 // the last height at which it signs no more, or 0
+	// isUnsynced is set once the library has failed to sync its log. To record that log's size then would make its torn tail pass for damage.
+	isUnsynced atomic.Bool
 }
 
 // signed is the last thing that a signer has signed.
@@ -50,6 +53,7 @@ func (s *signer) load() error {
 	if row != nil {
 		err = json.Unmarshal(row, &s.last)
 	}
+	s.noteGivenUp()
 	return err
 }
 
@@ -73,6 +77,8 @@ func (s *signer) sign(next signed, stamp *time.Time, encode func() []byte) ([]by
 	switch order := next.compare(s.last); {
 	case next.Height <= s.floor.Load():
 		return nil, errors.New("this councillor has not caught up")
+	case s.isUnsynced.Load():
+		return nil, errors.New("the write-ahead log is not synced")
 	case order < 0:
 		return nil, errors.New("a later step is signed already")
 	case order == 0: // a replay after a crash, in which only the time may differ
@@ -108,8 +114,15 @@ func (s *signer) record(next signed) error {
 	}
 	if err == nil {
 		s.last = next
+		s.noteGivenUp()
 	}
 	return err
+}
+
+func (s *signer) noteGivenUp() {
+	if s.last.Round == math.MaxInt32 {
+		s.givenUp.Store(s.last.Height)
+	}
 }
 
 // giveUpHeight is for when the library may have forgotten a lock. The signer then signs nothing more at its last height, even after a restart.

@@ -79,10 +79,10 @@ func (n *Node) hasQuorum(holds func(*peer) bool) bool {
 	return count >= c.Quorum()
 }
 
-// isVoting reports whether the councillor has caught up, and hears enough others to decide.
+// isVoting reports whether the councillor has caught up, may vote, and hears enough others to decide.
 func (n *Node) isVoting() bool {
 	now := n.host.Now()
-	return n.state == running && n.isSeated() && n.hasQuorum(func(p *peer) bool { return now < p.heardUntil && p.ticked <= n.table.height+1 })
+	return n.state == running && n.isSeated() && !n.log.Abstains() && n.hasQuorum(func(p *peer) bool { return now < p.heardUntil && p.ticked <= n.table.height+1 })
 }
 
 // catchUp begins to vote once the table is as new as those of a quorum were after this process started.

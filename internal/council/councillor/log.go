@@ -37,4 +37,6 @@ type Log interface {
 	Begin(Term)
 	// Want says whether this councillor has something to propose. While none has, the log is idle.
 	Want(bool)
+	// Abstains reports whether it may have forgotten a vote, and so casts none until the others have made their next decision.
+	Abstains() bool
 }

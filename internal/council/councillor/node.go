@@ -214,7 +214,7 @@ func (n *Node) tellLog() {
 	if len(n.pool.proposals) >= worthABlock {
 		n.rest.end(n.host.Now())
 	}
-	hasChore := n.last.Index >= TermLength || n.host.Now()-n.lastAt > freshenEvery
+	hasChore := n.last.Index >= TermLength || n.log.Abstains() || n.host.Now()-n.lastAt > freshenEvery
 	n.log.Want(n.state == running && n.pending == nil && n.rest.begin(hasWork || hasChore, n.host.Now()))
 }
 

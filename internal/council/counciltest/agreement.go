@@ -62,6 +62,9 @@ func (l *Log) Begin(t councillor.Term) {
 // Want implements [councillor.Log].
 func (l *Log) Want(wanted bool) { l.wanted = wanted }
 
+// Abstains implements [councillor.Log].
+func (*Log) Abstains() bool { return false }
+
 func (l *Log) takesPart() bool {
 	return l.node != nil && l.begun && slices.ContainsFunc(l.term.Councillors, func(m *charter.Member) bool { return m.ID == l.id })
 }

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"sync"
+	"sync/atomic"
+	"time"
 
+	"quayside.example/ledgerwatch/internal/stall"
 	"quayside.example/ledgerwatch/internal/textfile"
 )
 
@@ -20,7 +22,7 @@ func ServerTLS(certFile, keyFile, caFile string, logger *slog.Logger) (*tls.Conf
 	if _, err := r.load(); err != nil {
 		return nil, err
 	}
-	cfg := r.config.Clone()
+	cfg := r.config.Load().Clone()
 	cfg.GetConfigForClient = r.forCaller
 	return cfg, nil
 }
@@ -42,15 +44,23 @@ type renewer struct {
 	files  tlsFiles
 	logger *slog.Logger
 
-	mu        sync.Mutex
+	config   atomic.Pointer[tls.Config]
+	renewing stall.Job
+
+	// These belong to that job.
 	texts     tlsFiles // from which config was made
-	config    *tls.Config
-	complaint string // the last that was logged, while it lasts
+	complaint string   // the last that was logged, while it lasts
 }
 
+// filesPatience is how long a new connection waits for the files, before it goes by those that were last read.
+const filesPatience = 500 * time.Millisecond
+
 func (r *renewer) forCaller(*tls.ClientHelloInfo) (*tls.Config, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.renewing.Do(filesPatience, r.renew)
+	return r.config.Load(), nil
+}
+
+func (r *renewer) renew() {
 	changed, err := r.load()
 	if err == nil {
 		r.complaint = ""
@@ -59,14 +69,13 @@ func (r *renewer) forCaller(*tls.ClientHelloInfo) (*tls.Config, error) {
 		r.logger.Warn("the TLS files cannot be used, so the gateway goes on with those that it last read", "error", err)
 	}
 	if changed {
-		r.logger.Info("the TLS files have changed, and new connections use them", "expires", r.config.Certificates[0].Leaf.NotAfter)
+		r.logger.Info("the TLS files have changed, and new connections use them", "expires", r.config.Load().Certificates[0].Leaf.NotAfter)
 	}
-	return r.config, nil
 }
 
 func (r *renewer) load() (changed bool, err error) {
 	texts, err := r.files.read()
-	if err != nil || r.config != nil && texts == r.texts {
+	if err != nil || r.config.Load() != nil && texts == r.texts {
 		return false, err
 	}
 	cfg, err := r.files.parse(texts)
@@ -75,7 +84,8 @@ func (r *renewer) load() (changed bool, err error) {
 	}
 	cfg.ClientAuth, cfg.NextProtos = tls.RequireAndVerifyClientCert, []string{"h2", "http/1.1"}
 	cfg.SessionTicketsDisabled = true // or a caller could go on for days by the old files
-	r.texts, r.config = texts, cfg
+	r.texts = texts
+	r.config.Store(cfg)
 	return true, nil
 }
 

@@ -31,10 +31,10 @@ func (f *fixture) byHand(t *testing.T) caller {
 	return caller{http2.NewFramer(conn, conn)}
 }
 
-func (c caller) open(id uint32, method string) {
+func (c caller) open(id uint32, method string, more ...[2]string) {
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
-	for _, f := range [][2]string{{":method", "POST"}, {":path", "/t/" + method}, {"content-type", contentType}} {
+	for _, f := range append([][2]string{{":method", "POST"}, {":path", "/t/" + method}, {"content-type", contentType}}, more...) {
 		encoder.WriteField(hpack.HeaderField{Name: f[0], Value: f[1]})
 	}
 	c.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true})

@@ -217,13 +217,18 @@ func (c *conn) begin(id uint32, h *heading) {
 		conn: c, id: id, handle: c.Methods[h.path], window: c.firstWindow, heardOut: h.endsStream,
 	}
 	c.open[id] = call
-	timeout, ok := parseTimeout(h.timeout)
+	timeout, hasTimeout := parseTimeout(h.timeout)
+	if hasTimeout {
+		call.Deadline = time.Now().Add(timeout)
+	}
 	switch {
 	case !call.reserve(share.CallBytes):
 		c.fail(call, errCrowded)
 	case h.method != "POST" || !strings.HasPrefix(h.contentType, contentType):
 		c.takeInHand(call)
 		c.servePage(call, h.method, h.path)
+	case !hasTimeout && h.timeout != "":
+		c.fail(call, status.Error(codes.Internal, "grpc-timeout is malformed: send up to eight digits and a unit"))
 	case call.handle == nil && c.Streams[h.path] != nil:
 		c.openStream(call, c.Streams[h.path])
 	case call.handle == nil:
@@ -232,10 +237,6 @@ func (c *conn) begin(id uint32, h *heading) {
 		c.fail(call, errNotOne)
 	case h.tooMuchMetadata:
 		c.fail(call, status.Errorf(codes.InvalidArgument, "send at most %d different entries of the metadata %s", maxMetadata, strings.Join(c.Metadata, ", ")))
-	case ok:
-		call.Deadline = time.Now().Add(timeout)
-	case h.timeout != "":
-		c.fail(call, status.Error(codes.Internal, "grpc-timeout is malformed: send up to eight digits and a unit"))
 	}
 }
 

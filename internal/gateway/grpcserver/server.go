@@ -28,7 +28,7 @@ type Server struct {
 	// the connection's goroutine, so it must not wait. It sees to it that the call ends.
 	Methods map[string]func(*Call)
 	// Streams has the handlers of paths whose calls have any number of requests and replies. Each runs on a goroutine
-	// of its own, and its error ends the stream. Its context ends when the caller has gone, or the server stops.
+	// of its own, and its error ends the stream. Its context ends when the caller has gone, its deadline passes, or the server stops.
 	Streams map[string]func(context.Context, *Stream) error
 	// Metadata names the headers that [Call.Metadata] gives.
 	Metadata []string

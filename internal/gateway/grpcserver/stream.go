@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -34,8 +35,23 @@ func (c *conn) openStream(call *Call, serve func(context.Context, *Stream) error
 	c.takeInHand(call)
 	c.streams.Go(func() {
 		defer rescue.By(c.Logger, call.abort)
+		if !call.Deadline.IsZero() {
+			defer time.AfterFunc(time.Until(call.Deadline), s.expire).Stop()
+		}
 		call.End(nil, serve(s.ctx, s))
 	})
+}
+
+var errExpired = status.Error(codes.DeadlineExceeded, "the stream's grpc-timeout has passed")
+
+func (s *Stream) expire() {
+	c := s.call.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !s.call.Gone() {
+		c.fail(s.call, errExpired)
+		signal(c.wake)
+	}
 }
 
 // Account returns the share of the stream's caller.

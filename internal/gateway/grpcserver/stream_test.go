@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -17,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"golang.org/x/net/http2/hpack"
 	"quayside.example/ledgerwatch/internal/gateway/share"
 )
 
@@ -89,10 +92,21 @@ func TestStoppingResetsAStreamThatIsNotRead(t *testing.T) {
 	c.call(1, "Echoes", random(100))
 	await[*http2.DataFrame](t, c)
 	f.stop()
-	if got := await[*http2.RSTStreamFrame](t, c).ErrCode; got != http2.ErrCodeRefusedStream {
+	if got := await[*http2.RSTStreamFrame](t, c).ErrCode; got != http2.ErrCodeInternal {
 		t.Errorf("it was reset with %v", got)
 	}
 	<-f.stopped
+}
+
+func TestAStreamEndsAtItsDeadline(t *testing.T) {
+	f := start(t)
+	c := f.byHand(t)
+	c.open(1, "Echoes", [2]string{"grpc-timeout", "50m"})
+	c.ReadMetaHeaders = hpack.NewDecoder(tableSize, nil)
+	got := await[*http2.MetaHeadersFrame](t, c)
+	if !got.StreamEnded() || !slices.Contains(got.Fields, hpack.HeaderField{Name: "grpc-status", Value: strconv.Itoa(int(codes.DeadlineExceeded))}) {
+		t.Errorf("it got %v", got.Fields)
+	}
 }
 
 // H2098: the caller takes a few bytes of a large reply and freezes, with a quiet stream open.

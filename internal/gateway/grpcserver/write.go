@@ -165,8 +165,9 @@ func (c *conn) send(call *Call) (done bool) {
 
 // fail ends a call with no further reply.
 func (c *conn) fail(call *Call, err error) {
-	if len(call.unsent) > 0 { // no status can follow part of a message, and gRPC reads this as Unavailable
-		_ = c.to.WriteRSTStream(call.id, http2.ErrCodeRefusedStream)
+	// No status can follow part of a message. Nor may REFUSED_STREAM, which promises that nothing was done, so that a proxy may repeat the call.
+	if len(call.unsent) > 0 {
+		_ = c.to.WriteRSTStream(call.id, http2.ErrCodeInternal)
 		c.forget(call)
 		return
 	}

@@ -181,7 +181,7 @@ func (w *world) insistOnListing(open []int) {
 
 func (w *world) overhearClaims(p *process, f *frame.Claims) {
 	for i := range f.Claims {
-		if !p.isRogue() {
+		if isPassedBack := f.Detour.IsTaken() && f.Detour.Reader.Member == 0; !p.isRogue() && !isPassedBack {
 			claim := f.Claims[i].Claim.Claim
 			claim.By = f.Parcel.Authenticator(i)
 			w.readers.claims = append(w.readers.claims, &claim)
