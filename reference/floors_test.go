@@ -93,3 +93,17 @@ func TestAShardInheritsTheRevisionOfATransactionOfEarlierRules(t *testing.T) {
 		t.Errorf("it has inherited %d, and the transaction's revision is %d", got, answered.Vote.Revision)
 	}
 }
+
+// A rogue leader dates its entries below the stamps on which a transaction commits.
+func TestACommitRaisesTheClockOfEachShard(t *testing.T) {
+	b := bankUnder(t, charter.FifthRules)
+	txn, ahead := b.txn(b.Put(payer, "1"), b.Put(payee, "2")), b.Now+second/10
+	b.stamp(1, ahead, ahead, ahead)
+	first := b.Commit(txn)
+	b.expect(first, "committed")
+	for _, key := range []string{payer, payee} {
+		if later := b.Commit(b.txn(b.Put(key, "3"))); later.Vote.Revision <= first.Vote.Revision {
+			t.Errorf("the revision %d follows the transaction's, %d", later.Vote.Revision, first.Vote.Revision)
+		}
+	}
+}

@@ -14,6 +14,7 @@ const (
 	vouch       = "epoch/vouch.go"
 	successor   = "epoch/successor.go"
 	proposal    = "internal/closing/proposal.go"
+	salvage     = "internal/member/salvage.go"
 	clocks      = "internal/member/clocks.go"
 	sessionTime = "internal/session/time.go"
 	baseRule    = "internal/closing/base.go"
@@ -45,6 +46,9 @@ func (p plant) in(pkg string) plant {
 	p.pkg = pkg
 	return p
 }
+
+// noRefill keeps salvage from mending a copy that a plant has spoilt.
+var noRefill = never(salvage, "return «!m.copy.Diverged()» && (m.state == Frozen")
 
 // Each plant takes out one rule, from every place that enforces it. Most have the names that package model gives them.
 var plants = []plant{
@@ -80,7 +84,7 @@ var plants = []plant{
 	aimed("stand-in-receipt", "TestBesideAStandInOnlyWhatHasAReceiptIsReadDirectly", never(answer, "«receipts < 2»")),
 
 	// Transactions.
-	aimed("raise-clock", "TestAPutFollowsATransactionThatItsShardsClockHasNotReached", never("reference/commit.go", "if «t.State == Committed» {")),
+	aimed("raise-clock", "TestACommitRaisesTheClockOfEachShard", never("reference/commit.go", "if «t.State == Committed» {")).in("./reference"),
 	paying("no-timeout", edit{"reference/commit.go", "if «t.State == Forgotten» {", "(BUG && m.header.clock > t.Txn.Deadline || ", ")"}),
 	paying("locks", never("reference/prepare.go", "«!k.state.Mode.Admits(k.Mode)»")),
 	paying("reserve", always("reference/adds.go", "«worst+add.By >= floor»")),
@@ -157,8 +161,9 @@ var plants = []plant{
 	aimed("take-led", "TestARogueCannotBindARestartedMemberToARivalLedger", never(closer, "case «!p.hasShown(report.End)»")),
 	aimed("taken-yields", "TestARogueCannotOutbidTheThirdMemberAtAnOldDisk/it_leads", never(closer, "«c.areFollowers(seat) && p.hasShown(to)»")),
 	aimed("two-words", "TestARoguesWordHasNoCopyOfALostWriteReplaced",
-		before("internal/member/eras.go", "words = append(words, p.report.Kept)", "m.kept = p.report.Kept")),
-	aimed("stands-aside", "TestACopyThatCanNeverFillGivesItsSeatUp", never(member, "«m.standsAside()»")),
+		before("internal/member/eras.go", "words = append(words, p.report.Kept)", "m.kept = p.report.Kept"),
+		always(salvage, "«m.copy.HeldIndex() > e.Base.Index»")),
+	aimed("stands-aside", "TestACopyThatCanNeverFillGivesItsSeatUp", never(member, "«m.standsAside()»"), noRefill),
 	aimed("keep-each", "TestACloserKeepsTheLedgerOfEachBaseThatItHasSigned",
 		edit{"internal/store/entries.go", "Copy) Find(p reference.Point) *reference.Entry {«»", "if BUG && !c.Has(p) { return nil };", ""}),
 	aimed("keep-number", "TestAServerThatHasDeletedItsCopyOpensNoOldEpochAgain",
@@ -167,7 +172,7 @@ var plants = []plant{
 		edit{"epoch/vouch.go", "func (f *Final) Check(c *charter.Checker) error {«»", "if BUG { return f.Epoch.Check(c) }", ""}),
 	aimed("root-on-ledger", "TestARogueCannotFillAServerFromALostBranch",
 		always(filler, "«point == m.epoch.Base»"), never(filler, "«final.Epoch.Era != m.epoch.Era»"),
-		never("internal/member/ledger.go", "«m.state == Frozen» && w.Need")),
+		never("internal/member/ledger.go", "«m.state == Frozen» && w.Need"), noRefill),
 	aimed("full-truncates", "TestAnAbsentMemberAndItsStandInHaveEveryWriteBetweenThem",
 		before(filler, "f.tidyAt = now + tickEvery", "m.copy.Truncate(reference.TimeOf(m.srv.Wall().Add(-limits.Retention)))"),
 		before("internal/store/roots.go", "limit := min(c.stored.Index,", "if c.stored.Index == 0 && c.final.Index > c.top().after.Index { c.top().after = c.final.Point; c.touch() }")),
