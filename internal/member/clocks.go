@@ -58,15 +58,7 @@ func (s *Server) untilTimely(e *reference.Entry) time.Duration {
 const timeless reference.Time = 1
 
 // entryTime returns the time that an entry would have now.
-func (l *leader) entryTime() reference.Time { return l.timeAt(l.m.srv.Latest()) }
-
-// timeAt returns the time of an entry that is made at some latest. Until the upgrade no clock moves, so that the firms can still go back.
-func (l *leader) timeAt(latest reference.Time) reference.Time {
-	if l.m.srv.Checker.Charter().AwaitsUpgrade() {
-		return timeless
-	}
-	return max(timeless, latest)
-}
+func (l *leader) entryTime() reference.Time { return max(timeless, l.m.srv.Latest()) }
 
 // holdBack takes over a call that cannot go into an entry at some latest, and reports whether it has.
 // The call waits apart, so that it delays no other. One that no honest client can have sent is refused.
