@@ -48,7 +48,7 @@ Nor can the client hear from two members that its fresh revision lies below a sh
 The test showed in 2 runs of 4. CometBFT logs a failed sync of its write-ahead log before a proposal with no error attached, and proposes anyway. The signer then recorded a size that included the torn tail.
 At the next start that looked like damage, so it gave up the height, and a bare quorum could never leave it. It now signs nothing after that message, and exits. This cause was found by reading the library, and is tested at the signer.
 
-After real damage it must still abstain. It then says so, and asks for a block at once, so that it is back as soon as the others can decide one.
+After real damage it must still abstain. It then says so and is not counted, and the others decide an empty block within seconds, which releases it. With a bare quorum they cannot, until another returns.
 One that has answered without the time for 5 s is left out of `status` too. Servers still count its vote, or a lack of time would also stop the replacing of members.
 
 ## What had been seen once

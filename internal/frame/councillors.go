@@ -19,6 +19,7 @@ func (f *Consensus) read(r *wire.Reader, _ *coder)    { f.Message = r.Bytes(128 
 // A Tip says how far a councillor has come. It is sent at each change, and each second.
 type Tip struct {
 	Asks        bool                 // for the receiver's at once, because the sender has just started
+	Abstains    bool                 // until the others have made their next decision
 	Term        uint64               // that follows its newest certified block
 	Certificate *charter.Certificate // of that block, or nil if there is none
 	Endorsement *keys.Signature      // for the block after that, if it has applied one
@@ -27,7 +28,7 @@ type Tip struct {
 func (*Tip) kind() kind { return kindTip }
 
 func (f *Tip) append(b []byte, _ *coder) []byte {
-	b = wire.AppendUint(wire.AppendBool(b, f.Asks), f.Term)
+	b = wire.AppendUint(wire.AppendBool(wire.AppendBool(b, f.Asks), f.Abstains), f.Term)
 	if b = wire.AppendBool(b, f.Certificate != nil); f.Certificate != nil {
 		b = f.Certificate.Append(b)
 	}
@@ -38,7 +39,7 @@ func (f *Tip) append(b []byte, _ *coder) []byte {
 }
 
 func (f *Tip) read(r *wire.Reader, _ *coder) {
-	f.Asks, f.Term = r.Bool(), r.Uint()
+	f.Asks, f.Abstains, f.Term = r.Bool(), r.Bool(), r.Uint()
 	if r.Bool() {
 		f.Certificate = new(charter.Certificate)
 		f.Certificate.Read(r)

@@ -37,7 +37,7 @@ func (n *Node) colleagues() []charter.ID {
 }
 
 func (n *Node) tip(asks bool) *frame.Tip {
-	f := &frame.Tip{Asks: asks, Term: n.table.term, Certificate: n.table.decision.Certificate}
+	f := &frame.Tip{Asks: asks, Abstains: n.log.Abstains(), Term: n.table.term, Certificate: n.table.decision.Certificate}
 	if n.pending != nil {
 		f.Endorsement = new(n.endorsement)
 	}
@@ -58,6 +58,9 @@ func (n *Node) onTip(from transport.Peer, f *frame.Tip) {
 		p.first, n.peers[from.Member] = p.height(), p
 	}
 	p.tip, p.heardUntil = f, n.host.Now()+unheardAfter
+	if f.Abstains {
+		n.abstainerUntil = p.heardUntil
+	}
 	if f.Asks {
 		n.host.Send(from, n.tip(false))
 	}
@@ -82,7 +85,9 @@ func (n *Node) hasQuorum(holds func(*peer) bool) bool {
 // isVoting reports whether the councillor has caught up, may vote, and hears enough others to decide.
 func (n *Node) isVoting() bool {
 	now := n.host.Now()
-	return n.state == running && n.isSeated() && !n.log.Abstains() && n.hasQuorum(func(p *peer) bool { return now < p.heardUntil && p.ticked <= n.table.height+1 })
+	return n.state == running && n.isSeated() && !n.log.Abstains() && n.hasQuorum(func(p *peer) bool {
+		return now < p.heardUntil && p.ticked <= n.table.height+1 && !p.tip.Abstains
+	})
 }
 
 // catchUp begins to vote once the table is as new as those of a quorum were after this process started.

@@ -73,6 +73,8 @@ type Node struct {
 	deposits map[charter.ID][]deposit
 	spent    map[account]int // in this second
 	nextTip  time.Duration
+
+	abstainerUntil time.Duration // another councillor has lately said that it abstains
 }
 
 // NewNode returns the councillor that its disk describes. It sends nothing before it is first called.
@@ -214,7 +216,9 @@ func (n *Node) tellLog() {
 	if len(n.pool.proposals) >= worthABlock {
 		n.rest.end(n.host.Now())
 	}
-	hasChore := n.last.Index >= TermLength || n.log.Abstains() || n.host.Now()-n.lastAt > freshenEvery
+	idleFor := n.host.Now() - n.lastAt
+	isAwaited := n.host.Now() < n.abstainerUntil && idleFor > releaseAfter
+	hasChore := n.last.Index >= TermLength || idleFor > freshenEvery || isAwaited
 	n.log.Want(n.state == running && n.pending == nil && n.rest.begin(hasWork || hasChore, n.host.Now()))
 }
 

@@ -435,3 +435,16 @@ func playFaults(t *testing.T, random *rand.Rand) {
 		}
 	}
 }
+
+func TestACouncillorThatAbstainsIsNotCountedUntilAnIdleCouncilHasReleasedIt(t *testing.T) {
+	k := newCouncil(t, 4, 1)
+	k.decide(k.atHome(0, 1, 1)...)
+	damaged := k.seats[0]
+	isCounted := func(s *seat) bool { return k.poll(k.client(), new(frame.Poll), s).Voting }
+	if damaged.log().GiveUp(); isCounted(damaged) || !isCounted(k.seats[1]) {
+		t.Error("not just the one that abstains is left out")
+	}
+	if k.run(int(10 * time.Second / councillor.TickEvery)); !isCounted(damaged) {
+		t.Error("it still abstains")
+	}
+}

@@ -27,13 +27,14 @@ type Agreement struct {
 
 // A Log is one councillor's part of an Agreement. It outlives the councillor's processes, as a disk does.
 type Log struct {
-	id     charter.ID
-	node   Node // nil while no process runs
-	begun  bool
-	wanted bool
-	term   councillor.Term
-	stored int // how many of the term's values it holds
-	given  int // and has given to this process
+	id      charter.ID
+	node    Node // nil while no process runs
+	begun   bool
+	wanted  bool
+	term    councillor.Term
+	stored  int // how many of the term's values it holds
+	given   int // and has given to this process
+	givenUp int // the index at which it abstains, or 0
 }
 
 // Log returns a councillor's log, the same one each time.
@@ -54,7 +55,7 @@ func (l *Log) Crash() { l.node, l.begun, l.wanted, l.given = nil, false, false, 
 // Begin implements [councillor.Log].
 func (l *Log) Begin(t councillor.Term) {
 	if t.Number != l.term.Number {
-		l.stored, l.given = 0, 0
+		l.stored, l.given, l.givenUp = 0, 0, 0
 	}
 	l.term, l.begun = t, true
 }
@@ -63,7 +64,10 @@ func (l *Log) Begin(t councillor.Term) {
 func (l *Log) Want(wanted bool) { l.wanted = wanted }
 
 // Abstains implements [councillor.Log].
-func (*Log) Abstains() bool { return false }
+func (l *Log) Abstains() bool { return l.stored < l.givenUp }
+
+// GiveUp has the log say that it abstains, until it holds another value. It still counts towards a decision.
+func (l *Log) GiveUp() { l.givenUp = l.stored + 1 }
 
 func (l *Log) takesPart() bool {
 	return l.node != nil && l.begun && slices.ContainsFunc(l.term.Councillors, func(m *charter.Member) bool { return m.ID == l.id })
