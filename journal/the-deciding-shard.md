@@ -41,7 +41,24 @@ The signed body names a key, and that key's shard decides. A key is named, and n
 - The deadline now bounds the decision too. With the old life of eight usual latencies, 256 attempts were aborted beside 1,139 payments in the test of an overloaded account, and five ended in doubt.
   A life is now at least twice what the last transaction took, and a retry that has lost its time in a queue is refused. That made 1,373 payments, and none in doubt.
 
+## What it costs contended writers
+
+A lock now lasts a round trip longer. Twenty callers put pairs of twelve keys beside one wide reader, in 16 simulated seeds (`TestAWideReaderHasNoBusyWriterRefused`).
+
+|Variant|Pairs written|Attempts that waited out a deadline|Seeds with a refusal|
+|---|--:|--:|--:|
+|Rules 4|3,900|53|0|
+|The decider, and nothing else changed|2,790|133|1|
+|A retry that goes in turn, with no add, is decided by its first shard|2,919|104|0|
+|Instead, its last shard votes and decides in one step, with no stamp of its own. Not modelled, and not kept|3,403|143|2|
+|**The first shard decides, and a transaction grows stubborn after giving way nine times, not six**|3,336|4|0|
+
+The first guess was that the longer locks alone caused the refusals, but the fourth row is faster and fails more. Waiters gave way more often to the same honest senior, took it for a rogue, and deadlocked with it.
+
 ## What failed
+
+**An inquest brought its own shard only the outcome.** A shard follows another participant only once it has heard that the decider may have lost its ledger, so its keys stayed locked for ever.
+It now brings that word too (`TestARecoveryTearsNoPaymentBetweenOtherShards`).
 
 **"Only the decider needs reports before it forgets."** That holds while no ledger is lost, and the model, which had no restores beside a decider, passed it.
 But let the decider commit, tell one shard, and be restored from a backup in which it has only prepared. If the shard that heard has forgotten by then, the rest abort, and the payment is torn. Rules 4 prevent that.
