@@ -100,7 +100,7 @@ func TestAPaymentThatItsCoordinatorLeftIsMadeWholeOrNotAtAll(t *testing.T) {
 	playPayments(t, func(s *scene) {
 		for i, takes := range []func(*reference.Step) bool{tellsNobody, preparesAll, preparesDebtor} { // only the first is made
 			s.abandon(paymentOfOne, takes)
-			if has, owes := s.onAccount(get(creditor), 2), s.onAccount(get(debtor), 2); owes != "9999" || has != "1" {
+			if owes, has := s.onAccount(get(debtor), 2), s.onAccount(get(creditor), 1); owes != "9999" || has != "1" {
 				s.Fatalf("after payment %d, the balances are %s and %s", i, owes, has)
 			}
 		}
