@@ -10,6 +10,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // A Stoppage lists the shards that do not serve for one reason.
@@ -111,6 +112,9 @@ func ListShards(shards []charter.Shard) string {
 func (l *lookout) ailment() string {
 	if l.client.Charter().Member(l.self.ID).Standing != charter.Active {
 		return "an amendment has revoked or replaced this gateway's key"
+	}
+	if err := reference.Serves(l.client.Charter().Rules()); err != nil {
+		return err.Error()
 	}
 	status := l.client.Status()
 	if serving(status) == 0 || !status.KnowsTime {

@@ -67,6 +67,10 @@ func LabelRules(dir string, rules int) error {
 	return durable.WriteFile(path, nil, 0o600)
 }
 
+// KeepOldLayoutWhile has the store write only rows that the programs of rules 4 can read, for as long as the firms may go back to those.
+// So a fetched version is filed under its place alone. From rules 5 on, [LabelRules] keeps such programs out, and the format keeps its number.
+func (s *Store) KeepOldLayoutWhile(mayGoBack func() bool) { s.mayGoBack = mayGoBack }
+
 // CheckRules returns an error, for an operator, unless this program can serve a data folder under those rules.
 func CheckRules(rules int) error {
 	if err := reference.Knows(rules); err != nil {

@@ -23,7 +23,11 @@ func (c *Copy) writeVersion(n name, row versionRow, value reference.Value, mark 
 		c.set(rowValue, n.slot, value)
 	}
 	c.set(rowVersion, n.slot, row)
-	c.index(c.byRevision(n.Link), n, mark)
+	key := c.byRevision(n.Link)
+	if c.store.mayGoBack != nil && c.store.mayGoBack() {
+		key = appendByRevision(key[:0], c.shard, n.Link)
+	}
+	c.index(key, n, mark)
 }
 
 // index writes a version's row in each index. That by revision has the given key.

@@ -21,6 +21,8 @@ type Store struct {
 	checker *charter.Checker
 	err     error
 
+	mayGoBack func() bool // or nil: see [Store.KeepOldLayoutWhile]
+
 	byShard map[charter.Shard]*Copy
 	copies  []*Copy // in a fixed order, so that a simulation repeats
 	turn    int     // of the copy that Maintain visited last

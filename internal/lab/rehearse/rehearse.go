@@ -122,15 +122,17 @@ func (r *rehearsal) take(ctx context.Context, s step) error {
 // awaitWhole waits until every server has caught up, and every shard has served some more.
 func (r *rehearsal) awaitWhole(ctx context.Context) error {
 	r.trial.Mark()
-	return r.Await(ctx, func() error { return errors.Join(r.trial.Whole(ctx), r.trial.Served(2), r.isHome(ctx)) })
+	return r.Await(ctx, func() error {
+		return errors.Join(r.trial.Whole(ctx), r.trial.Served(2), r.isHome(ctx, r.trial.Excused...))
+	})
 }
 
 // isHome returns nil if every shard is at home, but for those whose home has a server that is excused.
-func (r *rehearsal) isHome(ctx context.Context) error {
+func (r *rehearsal) isHome(ctx context.Context, excused ...string) error {
 	c, status := r.Current(ctx), r.Status(ctx)
 	status.Shards = slices.DeleteFunc(status.Shards, func(h client.ShardStatus) bool {
 		home := c.Home(h.Shard)
-		return slices.ContainsFunc(home[:], func(id charter.ID) bool { return slices.Contains(r.trial.Excused, c.Member(id).Name) })
+		return slices.ContainsFunc(home[:], func(id charter.ID) bool { return slices.Contains(excused, c.Member(id).Name) })
 	})
 	return lab.AtHome(status)
 }

@@ -24,9 +24,13 @@ const previousCommit = "63a61d31"
 // One firm misses the upgrade. It has two servers, of which one lies under the old rules, and one under the new.
 const absentFirm, earlyLiar, lateLiar = "f5", "s10", "s5"
 
+// These servers fill their disks under the new program, and the previous one must then read them.
+var refilled = []string{"s1", "s2"}
+
 const (
-	paymentsInTurn = 300         // are answered each time that the union serves
-	servesWithin   = time.Minute // after the switch, as the manual promises
+	retention      = 20 * time.Second // so short that checkpoints come soon, and a refill fetches records and not only the ledger
+	paymentsInTurn = 300              // are answered each time that the union serves
+	servesWithin   = time.Minute      // after the switch, as the manual promises
 )
 
 type upgrade struct {
@@ -83,7 +87,8 @@ func (u *upgrade) close() error {
 func (u *upgrade) oldProgram(name string) string { return filepath.Join(u.previous, name) }
 
 func (u *upgrade) foundOld(ctx context.Context) (err error) {
-	flags := fmt.Sprintf("--firms %d --servers %d --shards %d --clients %d --procs 2 --rogues %s", terms.Firms, terms.Servers, terms.Shards, terms.Clients, earlyLiar)
+	flags := fmt.Sprintf("--firms %d --servers %d --shards %d --clients %d --retention %v --procs 2 --rogues %s",
+		terms.Firms, terms.Servers, terms.Shards, terms.Clients, retention, earlyLiar)
 	if u.old, err = lab.UpReleased(ctx, u.previous, u.Dir, strings.Fields(flags)...); err != nil {
 		return err
 	}
@@ -93,7 +98,7 @@ func (u *upgrade) foundOld(ctx context.Context) (err error) {
 	}
 	proof, err := saveProof(ctx, u.old.Directory, g, earlyLiar)
 	u.oldFiles[proof] = lab.Guilty
-	return err
+	return cmp.Or(err, lab.Sleep(ctx, retention/2))
 }
 
 func (u *upgrade) saveOldReceipts(ctx context.Context, g lab.Gateway) error {
@@ -129,9 +134,13 @@ func (u *upgrade) startNew(ctx context.Context, absent ...string) error {
 		return err
 	}
 	advice, g := fmt.Sprint("set-term rules ", reference.NewestRules), u.Manifest().Gateways[0]
-	for _, call := range [][]string{{"get", "trade"}, {"put", "trade", "EUR 900"}, {"txn", "txn.json"}, {"snapshot"}} {
-		if err := u.refused(ctx, advice, u.program, append(call, "--gateway", g.HTTP)...); err != nil {
-			return err
+	if err := u.refused(ctx, advice, u.program, "put", "trade", "EUR 900", "--gateway", g.HTTP); err != nil {
+		return err
+	}
+	for _, call := range []string{"GET /v1/kv/trade", "DELETE /v1/kv/trade", "GET /v1/history/trade", "GET /v1/range", "POST /v1/snapshot", "GET /healthz"} {
+		method, path, _ := strings.Cut(call, " ")
+		if _, err := g.Call(ctx, method, path, nil); err == nil || !strings.Contains(err.Error(), advice) {
+			return errors.Join(fmt.Errorf("%s should be refused with %q", call, advice), err)
 		}
 	}
 	if status, err := g.Call(ctx, http.MethodGet, "/v1/status", nil); err != nil || !strings.Contains(string(status), advice) {
@@ -144,7 +153,25 @@ func (u *upgrade) tryNew(ctx context.Context) error {
 	if err := u.startNew(ctx); err != nil {
 		return err
 	}
-	return errors.Join(u.AwaitVacated(ctx, u.Charter.Named(earlyLiar).ID), u.Close())
+	for _, server := range refilled {
+		u.say("   %s loses its disk, and refills.", server)
+		if err := errors.Join(u.Wipe(server), u.Start(server)); err != nil {
+			return err
+		}
+		if err := u.Await(ctx, func() error { return u.hasRefilled(ctx, server) }); err != nil {
+			return err
+		}
+	}
+	return u.Close()
+}
+
+func (u *upgrade) hasRefilled(ctx context.Context, server string) error {
+	for _, s := range u.Status(ctx).Servers {
+		if s.Name == server && (!s.Reachable || s.Starting || s.Filling > 0 || s.Seats == 0) {
+			return fmt.Errorf("%s has not refilled", server)
+		}
+	}
+	return u.isHome(ctx, earlyLiar)
 }
 
 func (u *upgrade) goBack(ctx context.Context) (err error) {
@@ -222,7 +249,7 @@ func (u *upgrade) bringBack(ctx context.Context) error {
 	if err := u.startLoad(); err != nil {
 		return err
 	}
-	u.trial.Excused = []string{earlyLiar}
+	u.trial.Excused, u.trial.DisksLost = []string{earlyLiar}, refilled
 	return nil
 }
 
