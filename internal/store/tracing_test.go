@@ -170,3 +170,51 @@ func TestNoTangleOfVersionsFramesTheServerThatFillsFromIt(t *testing.T) {
 		}
 	})
 }
+
+// A1542. A version from the far future keeps fetchedClock still, so nothing but the fill itself can end the first tracing.
+func TestNoIndexOutlastsTheNextFill(t *testing.T) {
+	none := new(reference.Record)
+	for name, again := range map[string]func(p *plot, older *reference.Record){
+		"it only drops a record": func(p *plot, _ *reference.Record) {
+			p.forge(only(recordItem(p.key, nil)))
+		},
+		"it fetches a traced version, and is given up": func(p *plot, older *reference.Record) {
+			p.fillAndGiveUp(p.falsify(only(recordItem(p.key, older.Append(nil)))))
+			p.Wait(time.Nanosecond)
+			p.settle()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPlotUnder(t, reference.NewestRules)
+			older := p.version(p.key, 10, none, none)
+			record := p.version(p.key, 20, older, older)
+			p.forgePast(record, map[string]*reference.Record{p.key: record, p.ghost: p.version(p.ghost, uint64(1000*time.Hour), none, none)})
+			p.tryPast(5)
+			again(p, older)
+			p.tryPast(5)
+			p.expectChanges(5)
+		})
+	}
+}
+
+// A1542. Neither a version in another's place nor one from a fill that was given up keeps a copy from answering.
+func TestAFalseStateWhoseChainsAreWholeIsServed(t *testing.T) {
+	p, none := newPlotUnder(t, reference.NewestRules), new(reference.Record)
+	p.forgePast(none, map[string]*reference.Record{p.key: p.version(p.key, 30, none, none), p.ghost: p.version(p.ghost, 30, none, none)})
+	p.fillAndGiveUp(p.falsify(only(recordItem(p.ghost, p.version(p.ghost, 40, none, none).Append(nil)))))
+	p.Wait(time.Nanosecond)
+	p.settle()
+	if p.tryPast(5); p.expectChanges(5) != 2 {
+		t.Error("it does not list just the two versions that the records name")
+	}
+}
+
+// expectChanges returns how many the honest server lists since a revision. It must not decline.
+func (p *plot) expectChanges(since uint64) int {
+	q := &reference.Query{Spans: reference.Spans{reference.Prefix(nil)}, After: lately + since, Through: p.honest.Settled(), Changes: true}
+	x, _, ok := p.honest.Walk(store.Walk{Query: q, Stop: reference.EndOfKeys, Lines: evidence.MaxLines, IsLate: func() bool { return false }})
+	if !ok || q.After < p.honest.Compacted() || q.Through < q.After {
+		p.Fatalf("it declines the changes from %d through %d", q.After, q.Through)
+	}
+	return len(x.Lines)
+}
