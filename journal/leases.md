@@ -20,7 +20,7 @@ The wait ends early if the old members are known to be helpless:
 |---|---|
 | Two that they have lost their disks, and the third is not heard to have the records | None |
 | The same, and the third says that it has | 3 s. If it has more than the base, [until it is evicted or long silent](bug-l2740-a-lone-member-overrun.md) |
-| Two that they have stopped, and none that is heard has its disk and the records | 3 s |
+| Two that they have stopped, and none has last said that it has its disk and the records | 3 s |
 
 A member whose key is lost signs nothing. Its new key speaks for it, if that was started on the old one's disk or backup. Without this, a restore with lost keys waited ten minutes beside three sound backups.
 

@@ -251,8 +251,12 @@ func TestABackupIsAdvisedWhenOnlyTwoStandInsAreLeft(t *testing.T) {
 			s.recoverAsAdvised()
 		} else if err := s.checkRecovery(s.advice(a)); err != nil {
 			s.Fatal(err)
-		} else {
-			s.recoverAsAdvised(a)
+		} else { // the survivor had the records when it was last heard, so it has one lease in which to return
+			s.amend(s.advice(a)...)
+			if s.Await(shortLease, func() bool { return s.Epoch().Era == s.Charter().Version() }) {
+				s.Fatal("the era has begun within that lease")
+			}
+			s.awaitEra()
 		}
 		s.expect(bob, "k", "old")
 	})
