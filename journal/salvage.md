@@ -24,7 +24,8 @@ It also has the whole copy if no restore explains why the copy does not fit. Tha
 "Unchanged since the base" is decided from the key's present record, as a stand-in never had the record at the base. Its index must be at most the base's, and its revision from before the recovery.
 Tombstones never expire and the write is conditional, so a second run changes nothing.
 
-A stand-in has not run its requests. A signed put in its ledger may have failed its condition, or be a retry that the shard ignored. Those that could be either go to a person.
+A stand-in has not run its requests. One is repeated only if it was no retry, and its client cannot have been told of a refusal. So it goes to a person if its condition may have failed, if it has an idempotency key,
+or if any charter that the lost ledger may have gone by has a quota or forbids it (`TestApplyRepeatsNoRequestThatWasRefused`). A lock refuses nothing: the leader orders the write again, and a client that gives up reports the outcome as unknown.
 Unconfirmed writes are repeated: servers store receipts late, so the last acknowledged writes are usually unconfirmed.
 
 ## What went wrong
@@ -33,8 +34,12 @@ The answers about holders were first told from a census's by a zero clock alone.
 
 The cut was first bounded by the present epoch's base. A stand-in that had missed a survivor's `recover` then deleted a lost write below that base, with no file (`TestALateStandInFillsOnlyOverWhatWasKept`). Now only a restore in the charter narrows the file.
 
+After `--accept-revived`, a late disk of the restore's era was cut at the successor's base, although that lay in another branch. Its writes below that index were deleted with no file (`TestWhatRevivedWritesDisplaceIsSalvaged`). A copy that lacks a rival base is now salvaged whole.
+
+A late disk could meet a receipt of the new era whose checkpoint it had passed, and so diverge and stay frozen (5 seeds of 20). Only a copy that diverges within its own era now waits for its operator.
+
 ## What is left
 
 - The file is written on the server's one goroutine, which stalls its other shards. No large shard was measured. The commands read a file into memory.
 - `discard` stays for a diverged copy, and for frozen copies that leave too few firms for a `recover`.
-- A request that a stand-in has not run may have been refused for a lock or a quota. `apply` cannot tell, and repeats it.
+- If a file cannot be written, a frozen copy stays and tries again each minute. A server that must set entries aside stops instead, until there is room (`TestAFaultWhileAFileIsWrittenLosesNoWrite`).

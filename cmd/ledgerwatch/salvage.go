@@ -139,7 +139,7 @@ The others need a person, and make the exit status 1:
   conflict     the key has changed since the base
   add          an add was lost
   transaction  a part of one was lost; "torn" shows what other shards have kept
-  doubtful     the server had not run the request, which may have failed its condition or been a retry
+  doubtful     the server had not run the request, which may have been a retry, or refused by its condition, a quota or the access rules
   denied       its writer, or this client, may not write the key`,
 	})
 	m := memberFlags(cmd, charter.Client)

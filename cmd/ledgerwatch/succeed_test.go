@@ -1,12 +1,19 @@
 package main
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"os"
 	"regexp"
 	"sync"
 	"testing"
+	"time"
 
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/backup"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
 
 func TestSlipsInASuccessionLoseNothing(t *testing.T) {
@@ -49,6 +56,58 @@ func TestSlipsInASuccessionLoseNothing(t *testing.T) {
 	for _, dir := range []string{kept, "last-night"} {
 		if said := sh.ok("adopt --charter sound.json --json --data %s", dir); decode[struct{ Frozen []int }](sh, said).Frozen != nil {
 			t.Fatal(said)
+		}
+	}
+}
+
+// L1521. The charter has a restore from the older backup, and no copy shows whether that took effect.
+func TestASuccessionAsksWhetherARestoreHasServed(t *testing.T) {
+	sh, u := newShell(t), labtest.InProcess(t, 4, 4, 1, 1)
+	c, caller := u.Charter, u.Client("c1")
+	backUpAbove := func(index uint64, dir string) (base backup.Base) {
+		u.Await(func(client.Status) error {
+			if _, err := caller.Put(labtest.Context(t), []byte("k"), []byte(dir)); err != nil {
+				return err
+			}
+			_ = os.RemoveAll(dir)
+			m := decode[backup.Manifest](sh, sh.ok("backup --json --data %s %s", u.DataDir(c.Called(c.Home(0)[0])), dir))
+			_, bases, err := backup.Bases(c, []*backup.Manifest{&m})
+			if err != nil || bases[0].Index <= index {
+				return errors.Join(err, errors.New("no newer receipt comes"))
+			}
+			base = bases[0]
+			return nil
+		})
+		return base
+	}
+	older := backUpAbove(0, "older")
+	newer := backUpAbove(older.Index+1, "newer")
+	const neverReached = 1000 // a later epoch on a copy would prove the restore void
+	restore := charter.Change{Kind: charter.Recover, Epoch: neverReached, Term: time.Now().Format(time.RFC3339), Seats: []string{"s1", "s2", "s3"}, Base: older.Base()}
+	u.Amend(restore)
+	sh.write("union.json", u.Charter.File())
+	for _, id := range c.Councillors() {
+		sh.ok("charter amend union.json rotate-key %s %s", c.Called(id), sh.ok("council init --data new-%d", id))
+	}
+	unproposed := sh.read("union.json")
+
+	const succeed = "charter succeed union.json older newer "
+	for flags, says := range map[string]string{
+		"":                   "--served 0/1  if the restore in amendment 1",
+		"--accept-revived 1": "--served 0/1",
+		"--served 1":         "write --served SHARD/AMENDMENT",
+		"--served 0/2":       "amendment 2 does not restore shard 0",
+		"--served 0/1,0/2":   "named twice",
+	} {
+		if sh.want(exitError, succeed+flags, says); !bytes.Equal(sh.read("union.json"), unproposed) {
+			t.Fatalf("with %q it refuses, but changes the file", flags)
+		}
+	}
+	for flags, want := range map[string]backup.Base{"--served 0/1": older, "--accept-revived 0": newer} {
+		sh.write("union.json", unproposed)
+		sh.ok("%s", succeed+flags)
+		if got := decode[charter.Draft](sh, string(sh.read("union.json"))).Pending.Succession.Bases[0]; got != want.Base() {
+			t.Errorf("with %s the base is %s, and should be %s", flags, got, want.Base())
 		}
 	}
 }

@@ -37,7 +37,7 @@ func (m *Member) keptIn(era int) uint64 {
 		}
 	}
 	if slices.ContainsFunc(ranking.Rivals(union, m.shard, own, in), func(p reference.Point) bool { return !m.copy.Has(p) }) {
-		own.Era, in = 0, 0 // two branches share at least what every restore has kept
+		return 0 // the shard has gone on in another branch, and the charter need not show where the two part
 	}
 	return ranking.Kept(union, m.shard, own, in)
 }
@@ -138,9 +138,10 @@ func (h *holders) count(atLeast, now time.Duration) (firms int) {
 	return firms
 }
 
-// isToBeSalvaged leaves out a copy that has diverged. That shows a bug or collusion, and waits for its operator.
+// isToBeSalvaged leaves out a copy that has diverged within its own era. That shows a bug or collusion, and waits for its operator.
+// One of an earlier era may contradict the receipts only because a recovery has given its entries up.
 func (m *Member) isToBeSalvaged() bool {
-	return !m.copy.Diverged() && (m.state == Frozen || m.filler.isUnproven() && m.isOfNoUse())
+	return m.state == Frozen && !m.copy.Diverged() || m.filler.isUnproven() && (m.state == Frozen || m.isOfNoUse())
 }
 
 // tickSalvage empties a copy that the shard can do without.

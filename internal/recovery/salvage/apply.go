@@ -145,6 +145,8 @@ func (l loss) repeat(union *charter.Charter, ofKey []loss, call Caller) (Verdict
 		return Doubtful, nil
 	case l.Version == nil && !union.May(q.Client, charter.Write, q.Key):
 		return Denied, nil
+	case l.Version == nil && l.mayHaveBeenDenied(union):
+		return Doubtful, nil
 	}
 	op := session.Op{Kind: q.Op, Key: q.Key, Value: l.Value, If: true, Expect: now.Revision}
 	if !now.Exists() {
@@ -172,6 +174,22 @@ func (l loss) isFromBeforeRecovery(union *charter.Charter, now *reference.Record
 	return now.Index <= highestBase && now.Revision < max(earliest, uint64(l.in.End+clockLag))
 }
 
+// A request that the server had not run is repeated only if its client cannot have been told that it was refused. Three statuses say
+// that ([reference.Status.Decides]): isDoubtful rules out Conflict and Reused, and mayHaveBeenDenied the third. After any other, such as
+// Locked, the client's outcome is unknown, and its write may still take effect.
+
+// mayHaveBeenDenied reports whether any charter that the lost ledger may have gone by forbids the write, or has a quota.
+func (l loss) mayHaveBeenDenied(union *charter.Charter) bool {
+	q := &l.Request
+	for version := min(l.Charter, union.Version()); version <= min(max(l.Charter, l.in.Era), union.Version()); version++ {
+		then := union.At(version)
+		if takesRoom := q.Op == reference.Put || q.If; takesRoom && then.Limits().Quota > 0 || !then.May(q.Client, charter.Write, q.Key) {
+			return true
+		}
+	}
+	return false
+}
+
 // isDoubtful reports whether a request that the server had not run may have had no effect: its condition may have
 // failed, or it may repeat one that had been applied and overwritten, in this ledger or before the base.
 func (l loss) isDoubtful(ofKey []loss, now *reference.Record) bool {
@@ -188,8 +206,11 @@ func (l loss) isDoubtful(ofKey []loss, now *reference.Record) bool {
 			isFirst = false
 		}
 	}
-	if q.If {
+	switch {
+	case q.Idempotency.IsSet(): // even a key that was never written may have an idempotency record
+		return true
+	case q.If:
 		return !isFirst || !q.MayFollow(now.Revision, now.Exists())
 	}
-	return now.Revision != 0 && uint64(q.Time) < now.Revision || q.Idempotency != reference.Idempotency{} && (!isFirst || now.Revision != 0)
+	return now.Revision != 0 && uint64(q.Time) < now.Revision
 }

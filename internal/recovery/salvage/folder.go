@@ -40,7 +40,7 @@ func (d Dir) Keep(name string, write func(io.Writer) error) error {
 		return err
 	}
 	if slices.Contains(names, name) || slices.Contains(names, name+signedOff) {
-		return durable.SyncDir(string(d)) // the process that made it may have been killed before this step
+		return d.sync()
 	}
 	for _, unfinished := range names {
 		if strings.HasPrefix(unfinished, durable.TempPrefix) {
@@ -50,7 +50,15 @@ func (d Dir) Keep(name string, write func(io.Writer) error) error {
 	if err := durable.MkdirAll(string(d), 0o700); err != nil {
 		return err
 	}
-	return durable.StreamFile(filepath.Join(string(d), name), write, 0o600)
+	if err := durable.StreamFile(filepath.Join(string(d), name), write, 0o600); err != nil {
+		return err
+	}
+	return d.sync()
+}
+
+// sync makes the names of the folder and its files last. The process that made either may have been killed before it did so.
+func (d Dir) sync() error {
+	return errors.Join(durable.SyncDir(string(d)), durable.SyncDir(filepath.Dir(filepath.Clean(string(d)))))
 }
 
 // Pending implements [Folder].

@@ -39,6 +39,8 @@ type File struct {
 type Lost struct {
 	Index uint64 // of its entry
 	Era   int
+	// Charter is the least version by which the shard may have judged it.
+	Charter int
 	// Request is the client's. For a transaction it has only the client, the key and what was done to that, which may be an Add.
 	Request reference.Request
 	Value   []byte    // of a put, or the sum that an add left
@@ -165,6 +167,9 @@ func (p *parser) listEntries() {
 		p.IsWhole, p.End = p.IsWhole && e.Index == p.Kept+1+uint64(n), max(p.End, e.Time)
 		for i, q := range e.Requests {
 			w := Lost{Index: e.Index, Era: q.Era, Request: q, IsConfirmed: p.final[e.Point()]}
+			if e.Time != 0 {
+				w.Charter = e.Charter
+			}
 			switch {
 			case writtenKeys(&q) == nil:
 			case q.Op == reference.Transact:
