@@ -8,8 +8,6 @@ import (
 	"slices"
 	"sort"
 	"time"
-
-	"github.com/anishathalye/porcupine"
 )
 
 // A breach is one way in which a record breaks a promise.
@@ -303,52 +301,6 @@ func (k *keyRecord) checkOrder() {
 			floors = append(floors, mark{c.End, i, c})
 		}
 	}
-}
-
-// searchPatience is how long the search of one key's calls may take. Most take under a millisecond.
-const searchPatience = 20 * time.Second
-
-// checkBySearch asks for a second opinion. A search that does not finish leaves the key undecided.
-func (k *keyRecord) checkBySearch(patience time.Duration) {
-	switch last := k.calls[len(k.calls)-1]; search(k.calls, patience) {
-	case porcupine.Illegal:
-		k.breaks(linearizable, last, "Porcupine finds no order for the %d calls on this key up to that one", len(k.calls))
-	case porcupine.Unknown:
-		k.breaks(undecided, last, "Porcupine has not finished with the %d calls on this key up to that one in %v", len(k.calls), patience)
-	}
-}
-
-// search uses neither revisions nor histories. It passes over the keys on which it would not be cheap, and which are judged by their revisions alone.
-func search(calls []*Call, patience time.Duration) porcupine.CheckResult {
-	var ops []porcupine.Operation
-	doubts := 0
-	for _, c := range calls {
-		op := porcupine.Operation{Input: c, Call: int64(c.Start), Return: int64(c.End)}
-		if c.inDoubt() {
-			op.Return, doubts = 1<<62, doubts+1
-		} else if !c.answered() || c.Op == "history" {
-			continue
-		}
-		ops = append(ops, op)
-	}
-	if len(ops) > 200 || doubts > 4 {
-		return porcupine.Ok
-	}
-	model := porcupine.NondeterministicModel{
-		Init: func() []any { return []any{""} },
-		Step: func(held, input, _ any) []any {
-			switch c := input.(*Call); {
-			case c.inDoubt():
-				return []any{held, c.Value}
-			case c.Outcome == wrote && (c.IfRev == 0) == (held == ""), c.Outcome == wrote && c.IfRev == always && c.Op == "put":
-				return []any{c.Value}
-			case c.Outcome == absent && held == "", c.Outcome == saw && held != "" && (c.Got == "" || c.Got == held):
-				return []any{held}
-			}
-			return nil
-		},
-	}
-	return porcupine.CheckOperationsTimeout(model.ToModel(), ops, patience)
 }
 
 // forgive returns the record without the answers that ended after from and began before until. Writes among them are in doubt.

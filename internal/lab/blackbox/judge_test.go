@@ -131,3 +131,27 @@ func TestASearchThatDoesNotFinishIsUndecided(t *testing.T) {
 		t.Errorf("the judge finds %v", k.found)
 	}
 }
+
+// The get has the value of the put that began first, which only a late try of a plain search would put last.
+func TestASearchOfManyOverlappingWritesFinishes(t *testing.T) {
+	var calls []*Call
+	for i := range 60 {
+		calls = append(calls, &Call{Op: "put", Value: fmt.Sprint(i), IfRev: always, Outcome: wrote, Rev: int64(60 - i), Start: time.Duration(i), End: 100})
+	}
+	k := keyRecord{calls: append(calls, &Call{Op: "get", Outcome: saw, Got: "0", Start: 200, End: 300})}
+	if k.checkBySearch(5 * time.Second); k.found != nil {
+		t.Errorf("the judge finds %v", k.found)
+	}
+}
+
+func TestASearchKeepsTheReadThatIsStale(t *testing.T) {
+	k := keyRecord{calls: []*Call{
+		{Op: "put", Value: "a", IfRev: always, Outcome: wrote, Start: 10, End: 20},
+		{Op: "get", Outcome: absent, Start: 0, End: 25},
+		{Op: "get", Outcome: absent, Start: 30, End: 40},
+		{Op: "get", Outcome: absent, Start: 0, End: 50},
+	}}
+	if k.checkBySearch(time.Minute); len(k.found) != 1 || k.found[0].promise != linearizable {
+		t.Errorf("the judge finds %v", k.found)
+	}
+}
