@@ -56,7 +56,7 @@ func TestGuideForbidsReplayingWhatIsMissing(t *testing.T) {
 
 // H3448. After the switch nobody can go back.
 func TestTheUpgradeHasGoProgramsRebuiltBeforeTheSwitch(t *testing.T) {
-	if before, _, _ := strings.Cut(read(t, "CHANGELOG.md"), "`set-term rules 4`"); !strings.Contains(before, "Rebuild every Go program") {
-		t.Error("the changelog must have Go programs rebuilt before the switch to rules 4")
+	if before, _, _ := strings.Cut(read(t, "CHANGELOG.md"), "`set-term rules 5`"); !strings.Contains(before, "Rebuild every Go program") {
+		t.Error("the changelog must have Go programs rebuilt before the switch to rules 5")
 	}
 }
