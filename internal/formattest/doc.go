@@ -7,4 +7,9 @@
 // changes what is stored, add an archive and keep the others:
 //
 //	go test ./internal/formattest -run Stored -store NAME
+//
+// Each testdata/killed/*.zip is the directory of a lab whose programs were those of a release. That union has had a restore and
+// a proven lie, and was then killed amid payments. This makes such archives, from a clone with its whole history:
+//
+//	go test ./internal/formattest -run Killed -release COMMIT
 package formattest

@@ -3,8 +3,6 @@ package formattest
 import (
 	"archive/zip"
 	"bytes"
-	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -14,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -25,12 +22,10 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/backup"
-	"quayside.example/ledgerwatch/internal/council"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/gateway/archive"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
-	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/transfer"
 )
 
@@ -62,7 +57,7 @@ var quiet = slog.New(slog.DiscardHandler)
 
 func TestStoredUnionsOpen(t *testing.T) {
 	if *storeAs != "" {
-		store(t, filepath.Join("testdata", *storeAs+".zip"))
+		storeStopped(t, filepath.Join("testdata", *storeAs+".zip"))
 	}
 	paths := must(filepath.Glob("testdata/*.zip"))
 	if len(paths) == 0 {
@@ -70,19 +65,19 @@ func TestStoredUnionsOpen(t *testing.T) {
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			dir, zipped := labtest.Dir(t), must(zip.OpenReader(path))
-			must(0, errors.Join(os.CopyFS(dir, zipped), zipped.Close()))
-			u := stored{t, dir, must(charter.Parse(must(os.ReadFile(filepath.Join(dir, "charter.json")))))}
+			u := unpack(t, path)
 			revisions := u.keptRevisions()
 			u.checkExport()
 			u.restoreBackup()
-			u.checkRecords(u.start(), revisions)
+			c := u.start(nil)
+			u.upgrade(c)
+			u.checkRecords(c, revisions)
 		})
 	}
 }
 
-// store runs a union, and writes an archive of its folders.
-func store(t *testing.T, path string) {
+// storeStopped runs a union, and writes an archive of its folders.
+func storeStopped(t *testing.T, path string) {
 	// The short retention brings checkpoints, so that some records are only in a trie and others only in a ledger.
 	u := labtest.InProcess(t, 4, 4, 2, 2, func(d *charter.Draft) {
 		d.Limits.Retention, d.Limits.History = charter.Duration(4*time.Second), charter.Duration(100*365*24*time.Hour)
@@ -121,23 +116,17 @@ func store(t *testing.T, path string) {
 	stop()
 	u.Stop(members(u.Charter)...)
 	must(0, errors.Join(kept.Close(), os.Remove(filepath.Join(dir, "union.log")), os.WriteFile(filepath.Join(dir, "charter.json"), u.Charter.File(), 0o600)))
+	writeArchive(dir, path)
+}
 
+func writeArchive(dir, path string) {
 	file := must(os.Create(path))
 	zipped := zip.NewWriter(file)
 	must(0, errors.Join(zipped.AddFS(os.DirFS(dir)), zipped.Close(), file.Close()))
 }
 
-// A stored union has been unpacked into a folder.
-type stored struct {
-	t       *testing.T
-	dir     string
-	charter *charter.Charter
-}
-
-func (u stored) path(name string) string { return filepath.Join(u.dir, name) }
-
 // keptRevisions verifies the gateway's receipts, and returns their revisions for each key, newest first.
-func (u stored) keptRevisions() (revisions [storedKeys][]uint64) {
+func (u *stored) keptRevisions() (revisions [storedKeys][]uint64) {
 	kept := must(archive.Open(u.path("receipts"), time.Hour, quiet))
 	defer kept.Close()
 	for i := range revisions {
@@ -152,7 +141,7 @@ func (u stored) keptRevisions() (revisions [storedKeys][]uint64) {
 	return revisions
 }
 
-func (u stored) checkExport() {
+func (u *stored) checkExport() {
 	r := must(export.Open(bytes.NewReader(must(os.ReadFile(u.path("export")))), u.charter))
 	found := must(r.ReadAll(func([]byte, *export.Row, *evidence.History) error { return nil }))
 	if found.Records != storedKeys-1 || found.Deleted != 1 || found.Versions != 2*storedKeys+1 {
@@ -161,7 +150,7 @@ func (u stored) checkExport() {
 }
 
 // restoreBackup puts the backup in place of its server's folder.
-func (u stored) restoreBackup() {
+func (u *stored) restoreBackup() {
 	m := must(backup.ReadManifest(u.path("backup")))
 	must(0, m.CheckCopy(u.path("backup")))
 	if c, bases, err := backup.Bases(u.charter.At(0), []*backup.Manifest{m}); err != nil || c.Hash() != u.charter.Hash() || bases[0].Index == 0 {
@@ -170,43 +159,9 @@ func (u stored) restoreBackup() {
 	must(0, errors.Join(os.RemoveAll(u.path(m.Server)), os.Rename(u.path("backup"), u.path(m.Server))))
 }
 
-// start runs every member at a new address. They are given the founding charter, so the amendment must come from their folders.
-func (u stored) start() *client.Client {
-	founding, routes, addresses := u.charter.At(0), u.path("routes.json"), map[string]string{}
-	for _, name := range members(founding) {
-		addresses[name] = labtest.Address(u.t)
-	}
-	must(0, os.WriteFile(routes, must(json.Marshal(addresses)), 0o600))
-	var running sync.WaitGroup
-	u.t.Cleanup(running.Wait)
-	log := slog.New(slog.NewTextHandler(u.t.Output(), nil))
-	run := func(ctx context.Context, name string) error {
-		dir, listen, log := u.path(name), addresses[name], log.With("member", name)
-		if founding.Named(name).Role == charter.Councillor {
-			return council.Run(ctx, council.Config{Charter: founding, Dir: dir, Listen: listen, Routes: routes, Logger: log})
-		}
-		return backup.Run(ctx, server.Config{Charter: founding, Key: chartertest.Key(name), Dir: dir, Listen: listen, Routes: routes, CacheBytes: 16 << 20, Logger: log})
-	}
-	for name := range addresses {
-		running.Go(func() {
-			if err := run(u.t.Context(), name); err != nil {
-				u.t.Errorf("%s: %v", name, err)
-			}
-		})
-	}
-	c := must(client.Open(client.Config{Charter: founding, Key: chartertest.Key("c1"), Routes: routes, Logger: log}))
-	u.t.Cleanup(func() { _ = c.Close() })
-	return c
-}
-
 // checkRecords demands of each key the value that was written last, and just the versions for which the gateway has receipts.
-func (u stored) checkRecords(c *client.Client, revisions [storedKeys][]uint64) {
+func (u *stored) checkRecords(c *client.Client, revisions [storedKeys][]uint64) {
 	ctx := labtest.Context(u.t)
-	for lab.AtHome(c.Poll(ctx)) != nil {
-		if u.t.Failed() || lab.Sleep(ctx, 20*time.Millisecond) != nil {
-			u.t.Fatal("the union does not serve")
-		}
-	}
 	for i, want := range revisions {
 		r := must(c.Get(ctx, keyAt(i)))
 		if r.Found != (i != 0) || r.Found && (r.Revision != want[0] || !slices.Equal(r.Value, valueAt(i, 2))) {
@@ -222,8 +177,5 @@ func (u stored) checkRecords(c *client.Client, revisions [storedKeys][]uint64) {
 		if next := must(c.CompareAndSwap(ctx, keyAt(i), r.Revision, nil)); next.Conflict || next.Index <= want[0] {
 			u.t.Errorf("a new write of %s gives %+v", keyAt(i), next)
 		}
-	}
-	if c.CatchUp(ctx); c.Charter().Hash() != u.charter.Hash() {
-		u.t.Error("the amendment is lost")
 	}
 }
