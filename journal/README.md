@@ -327,7 +327,6 @@ The manual lists [those that are open](../docs/known-issues.md).
 - [bug-l1720-w1721-a-tail-of-the-wrong-epoch.md](bug-l1720-w1721-a-tail-of-the-wrong-epoch.md): a successor began on an abandoned tail, or called an early one whole.
 - [bug-l1800-a-given-up-fill-expires-live-values.md](bug-l1800-a-given-up-fill-expires-live-values.md): after a `recover`, a copy that had been filling deleted values that were live again.
 - [bug-w1220-replayed-step-settles-a-key.md](bug-w1220-replayed-step-settles-a-key.md): a step that was sent again made a get stale. It takes rules 3.
-- [bug-w1221-answered-before-every-shard-knew.md](bug-w1221-answered-before-every-shard-knew.md): an add could get a lower revision than one that had been answered.
 - [bug-w1222-repeat-denied-for-its-own-key.md](bug-w1222-repeat-denied-for-its-own-key.md): the repeat of a payment was denied for the record that it had created.
 - [bug-w903-salt-of-a-delete.md](bug-w903-salt-of-a-delete.md): a fill stored a salt that nothing had checked.
 - [bug-w900-silence-ends-a-history.md](bug-w900-silence-ends-a-history.md): two slow members and a stand-in made versions look expired.
@@ -675,6 +674,7 @@ These describe code that has gone. A bug that one calls open was open at 700a3bc
 
 **Accountability**
 
+- [bug-w1221-answered-before-every-shard-knew.md](bug-w1221-answered-before-every-shard-knew.md): an add could get a lower revision than one that had been answered.
 - [idempotent-txns.md](idempotent-txns.md): how the repeat of a Txn that reads first gets the first outcome.
 - [any-txn.md](any-txn.md): every Txn on one key from one condition, and what other people's clients do.
 - [verify-then-act.md](verify-then-act.md): how the first design failed, the second, and what that costs.

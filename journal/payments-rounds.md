@@ -1,6 +1,6 @@
 # A payment's rounds, and how fast the gate opens
 
-> **Current.**
+> **Partly superseded** by [the-deciding-shard.md](the-deciding-shard.md): a payment now takes two rounds. The gate stands.
 
 **The problem.** Among eight accounts, 5,000 payments a second should have a p99 under 100 ms. **That is still missed,** and a payment costs the servers no less than [before](faster-payments.md).
 
