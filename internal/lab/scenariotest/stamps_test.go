@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -39,4 +40,17 @@ func (s *wideScene) transferBesideALateLeader(decidingKey string) {
 	case later.Revision < deposit.Revision:
 		s.Error("a get lacks a transfer that lies before a deposit which was answered before it began")
 	}
+}
+
+// H3740. The leader reaches each birth only after the deadline, but is not far enough behind to lose its seat.
+func TestALeaderThatHoldsItsClockBackKeepsNoPaymentOut(t *testing.T) {
+	knownbug.Open(t, "H3740", "the payment fails")
+	playCarried(t, 2, func(s *wideScene) {
+		s.openAccounts("10", debtor, creditor)
+		s.Mislead(twoShards.Home(1)[0], 9*second/5)
+		s.Wait(3 * second)
+		if _, err := s.beginTxn(paymentOfOne)(); err != nil {
+			s.Error("the payment fails:", err)
+		}
+	})
 }
