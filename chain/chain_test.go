@@ -53,7 +53,7 @@ func flipEachBit(t *testing.T, stamp uint64) {
 	t.Helper()
 	sealer, checker := sealerOf("s1")
 	list := statements("a", 3)
-	genuine := sealer.SealAt(stamp, chain.Nonce{1}, list).Revealed()[0].Authenticator(1)
+	genuine := sealer.SealAt(sealing.Moment{Stamp: stamp}, chain.Nonce{1}, list).Revealed()[0].Authenticator(1)
 	encoded := genuine.Append(nil, nil)
 	var same chain.Authenticator
 	if same.Read(wire.NewReader(encoded), nil); same.Seal.Stamp != stamp || same.Check(checker, list[1]) != nil {

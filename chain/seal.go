@@ -2,18 +2,19 @@
 //
 // A seal is a signature, for [keys.ForSeal], on the hash of
 //
-//	'Z' server incarnation[16] number previous[32] SHA-256(nonce)[32] root[32] [stamp]
+//	'Z' server incarnation[16] number previous[32] SHA-256(nonce)[32] root[32] [stamp timer]
 //
 // where root is that of a Merkle tree whose leaves are the statements, and previous is the hash of the seal before,
 // or zeros in an incarnation's first. The server reveals the nonce only once it has synced the batch, and the seal's number with it.
 // So it can sign and send while it syncs, and yet nobody can show that it has stored what it may still lose.
 //
 // The stamp is the latest that the union's time could be when the server sealed. A server that does not know that leaves it out.
+// With it goes the server's own timer, in milliseconds. Only the difference between two of one process means anything.
 //
 // In the shapes of package wire:
 //
 //	process       = server incarnation[16]
-//	seal          = process number previous[32] flags (nonce[16] | SHA-256(nonce)[32]) [stamp] signature[64]
+//	seal          = process number previous[32] flags (nonce[16] | SHA-256(nonce)[32]) [stamp timer] signature[64]
 //	flags         = 1 if the nonce is shown, plus 2 if there is a stamp
 //	authenticator = seal path
 //	head          = seal root[32]
@@ -65,6 +66,7 @@ type Seal struct {
 	Number    uint64
 	Previous  wire.Hash
 	Stamp     uint64 // zero if there is none
+	Timer     uint64 // counts only with a stamp
 	Signature keys.Signature
 
 	nonceHash wire.Hash
@@ -99,7 +101,7 @@ func (s *Seal) appendStamp(b []byte) []byte {
 	if s.Stamp == 0 {
 		return b
 	}
-	return wire.AppendUint(b, s.Stamp)
+	return wire.AppendUint(wire.AppendUint(b, s.Stamp), s.Timer)
 }
 
 func (s *Seal) flags() (f byte) {
@@ -145,8 +147,8 @@ func (s *Seal) Read(r *wire.Reader) {
 	} else {
 		s.nonceHash = r.Hash()
 	}
-	if s.Stamp = 0; flags&hasStamp != 0 {
-		if s.Stamp = r.Uint(); s.Stamp == 0 {
+	if s.Stamp, s.Timer = 0, 0; flags&hasStamp != 0 {
+		if s.Stamp, s.Timer = r.Uint(), r.Uint(); s.Stamp == 0 {
 			r.Fail("a stamp of zero")
 		}
 	}

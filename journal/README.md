@@ -132,6 +132,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [cheaper-calls.md](cheaper-calls.md): what a plain call costs a gateway at each door, and the union beside etcd.
 - [gateway-pipeline.md](gateway-pipeline.md): a gateway that overlaps its work; each tuning trick on and off; grpc-go again. *Partly superseded.*
 - [the-start-of-time.md](the-start-of-time.md): how the councillors' time gets above the revisions that they know nothing of.
+- [expiry-by-age.md](expiry-by-age.md): why things expire by the members' timers, and how two receipts prove that time has passed.
 - [revisions-by-timers.md](revisions-by-timers.md): councillors keep the time, and others know it as an interval.
 - [servers-by-intervals.md](servers-by-intervals.md): what a server does with a time above its own, or with none.
 - [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes. *Partly superseded.*

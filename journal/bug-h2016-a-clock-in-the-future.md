@@ -1,6 +1,6 @@
 # H2016: one shard's clock in the future stops transactions
 
-> **Current.** Fixed, but for the second after a leap: `TestAPaymentJustAfterALeapIsMade` is marked. H3004, in which the fast clocks were most of the timekeepers, is fixed.
+> **Current.** Fixed. Rules 5 also mend the second after a leap, by [a shard's age](expiry-by-age.md) (`TestAPaymentJustAfterALeapIsMade`). H3004, in which the fast clocks were most of the timekeepers, is fixed.
 
 **Found by** an independent, model-run test of other stores' public reports.
 

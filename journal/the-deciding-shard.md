@@ -68,8 +68,7 @@ So all participants still keep a commit until all have reported, and a decider t
 
 ## What is left
 
-- Deadlines remain, and still bound a transaction's revision. Records expire by the shard's clock, so a transaction just after a leap can still be "unknown" (H2016).
-  The plan is an *age*: two members sign how long their timers ran, the reference adds the lesser, and forgetting a transaction bars all with no later birth.
+- Deadlines remain, and still bound a transaction's revision. Records expire by [the shard's age](expiry-by-age.md).
 - Contended writers of several shards are about 15% slower than under rules 4, as the table shows.
 - A leader whose time is 1.8 s behind reaches each birth only after the deadline, and followers bear that much (H3740). At 1.2 s payments were made, and at 3 s it was replaced. Followers should judge a fresh entry's time more strictly than an idle shard's.
 - A stalled decider keeps its transactions' other keys locked, and a rogue can name one on purpose.

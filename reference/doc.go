@@ -32,7 +32,7 @@
 //	part       = own path signature, list of shards, an op for each [sum's digest, size: an add]    in a version, for the request
 //
 // A step's result has the form 5 id[32] verdict (0 | 1 findings' hash[32]). That of a read which meets a pending write has 6 ahead before its form.
-// From rules 4 on, that of a write which has reached its session has 7 there.
+// From rules 4 on, that of a write which has reached its session has 7 there. That of a step with no transaction has 4 settled, or once the shard has an age, 8 settled age.
 //
 // An entry's digest is the SHA-256 of 'D', its head, and a list that has 0 digest[32] for each read and
 // 1 digest[32] signature for each write. The ledger's hash is the SHA-256 of 'H' prev[32] digest[32].
@@ -48,6 +48,8 @@
 //	  the horizon   values versions since late earlier turned: from the fourth rules on, under the key that begins with the byte 1 (expiry.go)
 //	  reservations  rank id deadline firm keys, for each: from the fourth rules on, under the key that begins with the byte 2 (reservations.go)
 //	  the visits    first next leapt: likewise, with the byte 3
+//	  the age       age txns memos sessions values versions forgotten: from the fifth rules on, with the byte 4 (age.go)
+//	  milestones    age clock, for each, less those of the one before: likewise, with the byte 5
 //	1 a record      record [mode holders settled: if it is locked]
 //	2 a session     done next swept [latest: if it began under rules 4]
 //	3 a decision    seq fingerprint[8] decision [the rest of the digest[24]: from rules 4 on]

@@ -14,7 +14,7 @@ type Horizon struct{ Values, Versions uint64 }
 // HorizonBy returns what some terms let expire by a time, if no version was left more than lateness after its revision.
 func HorizonBy(l charter.Limits, now Time, lateness uint64) Horizon {
 	ago := func(d uint64) uint64 { return uint64(now) - min(uint64(now), d) }
-	return Horizon{ago(uint64(min(l.History, l.HistoryWindow))), ago(uint64(l.History) + lateness)}
+	return Horizon{ago(uint64(l.ValuesTerm())), ago(uint64(l.History) + lateness)}
 }
 
 // Max returns what has expired by either horizon.
@@ -85,14 +85,21 @@ func (m *Machine) moveHorizon() {
 	if x.mayBeLate {
 		x.earlier, x.mayBeLate = x.Lateness(limits), false
 	}
-	if x.late = max(x.late, m.late); uint64(x.turned) < HorizonBy(limits, now, 0).Versions {
+	outlived := HorizonBy(limits, now, 0).Versions
+	if m.goesByAge() {
+		outlived = uint64(m.aging().versions)
+	}
+	if x.late = max(x.late, m.late); uint64(x.turned) < outlived {
 		x.late, x.earlier, x.turned = 0, x.late, now
 	}
-	if now.Sub(m.began) > longestStep && m.began != 0 && m.header.newest.Revision != 0 {
-		x.leapt, x.landed = min(x.leapt+uint64(now-m.began), uint64(now)), uint64(now)
+	var due Horizon
+	if m.goesByAge() {
+		x.leapt, x.landed = 0, 0
+		a := m.aging()
+		due = Horizon{uint64(a.values), uint64(a.versions) - min(uint64(a.versions), x.Lateness(limits))}
+	} else {
+		due = m.dueByClock(&x)
 	}
-	due := HorizonBy(limits, now, x.Lateness(limits))
-	due = Horizon{x.lessLeaps(due.Values), x.lessLeaps(due.Versions)}
 	due.Versions = min(due.Versions, uint64(m.Settled())) // what is unfinished may be later still
 	due = due.Max(x.Horizon)
 	var item []byte
@@ -103,6 +110,16 @@ func (m *Machine) moveHorizon() {
 		item = wire.AppendUint(wire.AppendUint(item, x.leapt), x.landed)
 	}
 	m.state.set(expiryKey, item)
+}
+
+// dueByClock returns what the fourth rules let expire, and notes a leap.
+func (m *Machine) dueByClock(x *Expiry) Horizon {
+	limits, now := m.terms.Limits(), m.header.clock
+	if now.Sub(m.began) > longestStep && m.began != 0 && m.header.newest.Revision != 0 {
+		x.leapt, x.landed = min(x.leapt+uint64(now-m.began), uint64(now)), uint64(now)
+	}
+	due := HorizonBy(limits, now, x.Lateness(limits))
+	return Horizon{x.lessLeaps(due.Values), x.lessLeaps(due.Versions)}
 }
 
 // lessLeaps holds a horizon back. The ledger cannot tell an outage from clocks that were or are wrong, so a leap ages nothing.

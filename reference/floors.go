@@ -2,14 +2,6 @@ package reference
 
 import "quayside.example/ledgerwatch/charter"
 
-// raiseClock moves the shard's clock up to a time. Every revision that follows exceeds it.
-func (m *Machine) raiseClock(to Time) {
-	before := m.header.clock
-	m.header.clock = max(before, to)
-	m.noteLeap(before)
-	m.discountLeap(before)
-}
-
 // floorOf returns a time that a write's revision must exceed, whatever time the leader has given its entry.
 //
 // Attack: a leader dates its entries early, so that a write lands below one that was answered before it began.

@@ -7,7 +7,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A shard forgets a decided transaction once its clock is [Memory] past the deadline. For a committed one, each other participant
+// A shard forgets a decided transaction [Memory] after its clock has passed the deadline: by its age, or under earlier rules by that clock. For a committed one, each other participant
 // must also have reported, by a receipt, that it is settled through the revision. Until then it may still ask for the outcome.
 
 // A kept is a decided transaction in the queue of those to be forgotten.
@@ -59,19 +59,45 @@ func (m *Machine) takeReports(receipts []Receipt) {
 func (m *Machine) forget(requests int) {
 	q := &m.header.kept
 	for range idleExpiry + requests {
-		if q.first == q.next || m.header.clock.Sub(q.oldest) <= Memory || m.state.cost >= segmentCost {
+		if q.first == q.next || m.remembers(q.oldest) || m.state.cost >= segmentCost {
 			return
 		}
 		key := kindKept.numbered(q.first)
 		k := m.parseKept(m.state.getLong(key))
 		mayAsk := func(s charter.Shard) bool { return m.reported(s, m.state.get) < k.revision }
-		if q.oldest = k.deadline; m.header.clock.Sub(k.deadline) <= Memory || slices.ContainsFunc(k.shards, mayAsk) {
+		if q.oldest = k.deadline; m.remembers(k.deadline) || slices.ContainsFunc(k.shards, mayAsk) {
 			return
 		}
 		m.state.remove(kindTxn.mark(k.id))
 		m.state.setLong(key, nil)
 		q.first++
+		m.barThrough(k.deadline)
 	}
+}
+
+// remembers reports whether the record of a transaction with some deadline is still within its term.
+func (m *Machine) remembers(deadline Time) bool {
+	if m.goesByAge() {
+		return deadline >= max(m.aging().txns, 1) // the queue has 0 until it has been looked at
+	}
+	return m.header.clock.Sub(deadline) <= Memory
+}
+
+func (m *Machine) barThrough(deadline Time) {
+	if m.goesByAge() {
+		a := m.aging()
+		a.forgotten = max(a.forgotten, deadline+1)
+		m.saveAging(a)
+	}
+}
+
+// mayHaveForgotten reports whether the shard may once have had a record of a transaction. Earlier rules did not note what they forgot,
+// but they took no transaction that has a decider.
+func (m *Machine) mayHaveForgotten(t *Txn) bool {
+	if !t.HasDecider() && m.header.clock.Sub(t.Deadline) > Memory {
+		return true
+	}
+	return m.goesByAge() && t.Deadline < m.aging().forgotten
 }
 
 // Kept returns how many decided transactions the shard remembers, and about the deadline of the oldest.

@@ -38,10 +38,10 @@ func (m *Machine) mayBeForgotten(q *Request) bool {
 // An invented root could have any numbers in these items, so none is malformed.
 func (m *Machine) visits() queue { return readQueue(wire.NewReader(m.state.get(visitsKey))) }
 
-// discountLeap keeps a step of the clock from counting as more than an hour of idleness. The queue's last number sums up the rest.
+// discountLeap keeps a step of the clock from counting as more than an hour of idleness, under the fourth rules. The queue's last number sums up the rest.
 func (m *Machine) discountLeap(from Time) {
 	excess := m.header.clock.Sub(from) - time.Hour
-	if m.terms.Rules() < charter.FourthRules || excess <= 0 {
+	if m.terms.Rules() != charter.FourthRules || excess <= 0 {
 		return
 	}
 	if q := m.visits(); q.first != q.next {
@@ -50,8 +50,22 @@ func (m *Machine) discountLeap(from Time) {
 	}
 }
 
-// idleClock is the clock by which visits fall due.
-func (m *Machine) idleClock(q queue) Time { return m.header.clock - min(m.header.clock, q.oldest) }
+// idleClock is the clock by which visits are dated.
+func (m *Machine) idleClock(q queue) Time {
+	if m.goesByAge() {
+		return m.header.clock
+	}
+	return m.header.clock - min(m.header.clock, q.oldest)
+}
+
+// isIdleBy reports whether a time has come that lies idleFor after some date. Earlier rules judge that by the clock which they give.
+func (m *Machine) isIdleBy(due, clock Time) bool {
+	if m.goesByAge() {
+		ripe := m.aging().sessions
+		return ripe != 0 && due < ripe+Time(idleFor)
+	}
+	return clock >= due
+}
 
 func (m *Machine) queueVisit(v visit) {
 	q := m.visits()
@@ -72,11 +86,11 @@ func (m *Machine) visitSession() {
 	}
 	r := wire.NewReader(m.state.get(kindVisit.numbered(q.first)))
 	v := visit{Time(r.Uint()), kindSession.mark(r.Hash()), charter.ID(r.Uint32()), r.Uint(), r.Uint()}
-	if m.idleClock(q) < v.due {
+	if !m.isIdleBy(v.due, m.idleClock(q)) {
 		return
 	}
 	s := m.loadSession(session{key: v.session})
-	isIdle := s.next == v.next && m.header.clock.Sub(s.latest) >= idleFor // or a fast clock would bar its client's other processes
+	isIdle := s.next == v.next && m.isIdleBy(s.latest+Time(idleFor), m.header.clock) // or a fast clock would bar its client's other processes
 	if isIdle && !m.forgetSession(&s, &v) {
 		return
 	}

@@ -8,7 +8,7 @@ const (
 	MaxValue = 1 << 20 // bytes of data in a value, which has a salt besides
 	Window   = 256     // undecided writes of one session on one shard
 
-	// HistoryWindow is the least time, by its own clock, for which a shard remembers an idempotency key.
+	// HistoryWindow is the least time, by its age, for which a shard remembers an idempotency key.
 	HistoryWindow = time.Hour
 )
 

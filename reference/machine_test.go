@@ -93,7 +93,7 @@ func setRules(rules int) charter.Change {
 }
 
 func TestIdempotencyKeysLastTheirTimeAndThenLeaveNothing(t *testing.T) {
-	for i, life := range []reference.Time{hour, 24 * hour, 24 * hour, 24*hour + hour/6, 24*hour + hour/6}[:reference.NewestRules-charter.FirstRules+1] {
+	for i, life := range []reference.Time{hour, 24 * hour, 24 * hour, 24*hour + hour/6} { // later rules go by age
 		r, key := newRig(founded), keyOf("a")
 		if i > 0 {
 			r.amend(setRules(charter.FirstRules + i))

@@ -49,7 +49,7 @@ func (m *Machine) usageOf(client charter.ID) *usage {
 	for _, n := range u.numbers() {
 		*n = r.Uint()
 	}
-	u.values.age(m.header.clock, min(limits.History, limits.HistoryWindow))
+	u.values.age(m.header.clock, limits.ValuesTerm())
 	u.versions.age(m.header.clock, limits.History)
 	return u
 }

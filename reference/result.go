@@ -63,6 +63,8 @@ type Result struct {
 	Heads Heads
 	// Settled answers a GetClock: see [Machine.Settled].
 	Settled Time
+	// Age is the shard's, after a step that has no transaction (age.go).
+	Age Time
 
 	// Revision is the one that a write gave its key, or 0 if it changed nothing.
 	Revision uint64
@@ -95,6 +97,7 @@ const (
 	formVote
 	formPending // Ahead, and then another form
 	formBound   // IsBound, and then another form
+	formAged    // Settled and Age
 )
 
 func (p *Result) form() byte {
@@ -107,6 +110,8 @@ func (p *Result) form() byte {
 		return formHeads
 	case p.Revision != 0 || p.Before != 0 || p.Repeated:
 		return formWrite
+	case p.Age != 0:
+		return formAged
 	case p.Settled != 0:
 		return formSettled
 	}
@@ -135,6 +140,8 @@ func (p *Result) Append(b []byte) []byte {
 		return wire.AppendBool(wire.AppendUint(wire.AppendUint(b, p.Revision), p.Before), p.Repeated)
 	case formSettled:
 		return wire.AppendUint(b, p.Settled)
+	case formAged:
+		return wire.AppendUint(wire.AppendUint(b, p.Settled), p.Age)
 	}
 	return b
 }
@@ -167,6 +174,8 @@ func (p *Result) Read(r *wire.Reader) {
 		p.Revision, p.Before, p.Repeated = r.UintBelow(EndOfTime), r.UintBelow(EndOfTime), r.Bool()
 	case formSettled:
 		p.Settled = Time(r.UintBelow(EndOfTime))
+	case formAged:
+		p.Settled, p.Age = Time(r.UintBelow(EndOfTime)), Time(r.UintBelow(EndOfTime))
 	}
 	if p.Status < OK || p.Status > Unheeded || form != p.form() {
 		r.Fail("a result of an unknown status or form")

@@ -156,6 +156,7 @@ func (g *tangle) end() {
 	for range 2 + len(g.attempts)/32 {
 		g.Wait(time.Minute)
 	}
+	g.Wait(time.Minute) // for a checkpoint after the step that lets the last ones go
 	g.checkSettled(nil)
 	for _, s := range g.Shards {
 		must(trie.Walk(s.Nodes(reference.Checkpoint{}), trie.Ref{Hash: s.Machine.Checkpoint().Root}, wire.Hash{}, func(item *trie.Item) bool {
@@ -288,6 +289,7 @@ func TestTransactionsAreSerialInOrderOfRevision(t *testing.T) {
 			"": g.checkSettled, "begin": g.begin, "begin too": g.begin, "step": g.step, "step too": g.step, "step again": g.step, "report": g.report, "replay": g.replay,
 			"put":  func(*rapid.T) { g.put(among(g, txnKeys...), g.data()) },
 			"time": func(*rapid.T) { g.Now += among(g, 1000, second/4, second/4, 11*second) },
+			"age":  func(*rapid.T) { g.Wait(11 * time.Second) },
 		}
 		switchesBefore := among(g, 0, 1, 2, 3) // so that some transactions are prepared under the first rules, and end under the newest
 		for part := range 3 {

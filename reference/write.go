@@ -91,8 +91,7 @@ func (m *Machine) apply(w write) decision {
 	case old.Revision != 0 && !m.terms.May(w.Client, charter.Write, w.Key), (w.Op == Put || w.leavesFirstTombstone()) && m.isAtQuota(w.Client):
 		d = decision{status: Denied}
 	case w.Op == Put || old.Exists() || w.leavesFirstTombstone():
-		m.raiseClock(m.floorOf(w.Request))
-		d.revision = m.proposal()
+		d.revision = m.revisionAbove(max(m.header.clock, m.floorOf(w.Request)))
 		m.header.clock = Time(d.revision)
 		record := m.leaveVersion(w.outcome, &Version{Revision: d.revision, Position: w.position, Write: *w.Request}, &old.Record)
 		var buf [trie.MaxValue]byte

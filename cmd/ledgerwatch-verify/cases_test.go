@@ -18,6 +18,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
 	"quayside.example/ledgerwatch/internal/proving"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
@@ -168,7 +169,7 @@ func (s *suite) forks() {
 		return h
 	}
 	stamped := func(stamp uint64) chain.Head {
-		return evidencetest.NewProcess(s.c, s.Members[0].Server, 1).Sealer.SealAt(stamp, chain.Nonce{}, [][]byte{{1}}).Revealed()[0].Head()
+		return evidencetest.NewProcess(s.c, s.Members[0].Server, 1).Sealer.SealAt(sealing.Moment{Stamp: stamp, Timer: time.Hour}, chain.Nonce{}, [][]byte{{1}}).Revealed()[0].Head()
 	}
 	restamped := stamped(1 << 55)
 	restamped.Seal.Stamp++

@@ -76,4 +76,7 @@ func (s *suite) decidedTransactions() {
 	s.add("receipt-stamped", "genuine: applied at revision", receipt)
 	receipt.Vouches[1].By.Seal.Stamp++
 	s.add("receipt-stamp-changed", "invalid: signature", receipt)
+	receipt.Vouches[1].By.Seal.Stamp--
+	receipt.Vouches[1].By.Seal.Timer++
+	s.add("receipt-timer-changed", "invalid: signature", receipt)
 }

@@ -2,6 +2,8 @@
 package evidencetest
 
 import (
+	"time"
+
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
@@ -17,6 +19,7 @@ import (
 // A Process is a server that seals whatever it is told to.
 type Process struct {
 	Stamp reference.Time // of what it says
+	Timer time.Duration  // likewise
 	chain.Process
 	Signer charter.Signer
 	Sealer *sealing.Sealer
@@ -24,7 +27,7 @@ type Process struct {
 
 // NewProcess returns a server's process. Two with the same incarnation fork.
 func NewProcess(c *charter.Charter, server charter.ID, incarnation byte) *Process {
-	p := &Process{Process: chain.Process{Server: server, Incarnation: chain.Incarnation{incarnation}}}
+	p := &Process{Timer: time.Second, Process: chain.Process{Server: server, Incarnation: chain.Incarnation{incarnation}}}
 	p.Signer = charter.Signer{Member: server, Key: chartertest.KeyOf(c, server), Union: c.Union()}
 	p.Sealer = sealing.NewSealer(p.Signer, p.Incarnation, 1)
 	return p
@@ -32,7 +35,7 @@ func NewProcess(c *charter.Charter, server charter.ID, incarnation byte) *Proces
 
 // Say puts a statement under the process's next seal, with its nonce.
 func (p *Process) Say(s epoch.Statement) chain.Authenticator {
-	return p.Sealer.SealAt(uint64(p.Stamp), chain.Nonce{1}, [][]byte{s.Append(nil), {0}}).Revealed()[0].Authenticator(0)
+	return p.Sealer.SealAt(sealing.Moment{Stamp: uint64(p.Stamp), Timer: p.Timer}, chain.Nonce{1}, [][]byte{s.Append(nil), {0}}).Revealed()[0].Authenticator(0)
 }
 
 // SignClaim puts a claim under the process's next seal.

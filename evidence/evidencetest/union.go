@@ -49,11 +49,30 @@ func (u *Union) Amend(c *charter.Charter) {
 	}
 }
 
-// Wait lets time pass, and gives each shard an entry.
+// Wait lets time pass, by which each shard ages in one step, and gives each an entry.
 func (u *Union) Wait(d time.Duration) {
+	began := map[charter.Shard]reference.Receipt{}
+	for s := range charter.Shard(len(u.Shards)) {
+		if u.Shards[s].Machine.Pace() != 0 {
+			began[s] = u.Ask(nil, s).Receipt()
+		}
+	}
+	u.Pass(d)
+	for s := range charter.Shard(len(u.Shards)) {
+		if first, ages := began[s]; ages {
+			u.Ask(nil, s, first, u.Ask(nil, s).Receipt())
+		}
+		u.Run(s)
+	}
+}
+
+// Pass moves the time and all timers on. To move only Now is a leap.
+func (u *Union) Pass(d time.Duration) {
 	u.Now += reference.Time(d)
-	for s := range u.Shards {
-		u.Run(charter.Shard(s))
+	for _, s := range u.Shards {
+		for _, p := range s.Members {
+			p.Timer += d
+		}
 	}
 }
 

@@ -59,7 +59,6 @@ func (m *Member) runNext() *reference.Outcome {
 	}
 	o := m.copy.Run()
 	if o != nil {
-		m.noteLapses(o)
 		m.noteEraTime(o)
 	}
 	if o != nil && m.state == Open {

@@ -22,7 +22,7 @@ func logged(pairs ...[2]charter.ID) (times map[string]int) {
 	}
 	signer := charter.Signer{Member: 8, Key: keys.FromSeed([keys.SeedSize]byte{1})}
 	times = map[string]int{}
-	for parcel := range out.Seal(sealing.NewSealer(signer, chain.Incarnation{}, 1), 0, chain.Nonce{}).Logged {
+	for parcel := range out.Seal(sealing.NewSealer(signer, chain.Incarnation{}, 1), sealing.Moment{}, chain.Nonce{}).Logged {
 		for _, statement := range parcel.Statements {
 			times[string(statement)]++
 		}

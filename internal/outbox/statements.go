@@ -121,12 +121,12 @@ func (s *statements) HasStatements() bool { return len(s.lists) > 0 }
 func (s *statements) HasEarly() bool { return s.hasEarly }
 
 // Seal signs the statements that wait, of which there must be some.
-func (s *statements) Seal(sealer *sealing.Sealer, stamp uint64, nonce chain.Nonce) *Batch {
+func (s *statements) Seal(sealer *sealing.Sealer, at sealing.Moment, nonce chain.Nonce) *Batch {
 	all := make([][][]byte, len(s.lists))
 	for i, l := range s.lists {
 		all[i] = l.statements
 	}
-	b := &Batch{Batch: sealer.SealAt(stamp, nonce, all...), lists: s.lists, own: s.own}
+	b := &Batch{Batch: sealer.SealAt(at, nonce, all...), lists: s.lists, own: s.own}
 	clear(s.open)
 	*s = statements{open: s.open, free: s.free}
 	return b

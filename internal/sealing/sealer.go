@@ -5,6 +5,8 @@
 package sealing
 
 import (
+	"time"
+
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/keys"
@@ -28,14 +30,20 @@ func NewSealer(signer charter.Signer, incarnation chain.Incarnation, first uint6
 // Next returns the number of the next seal.
 func (s *Sealer) Next() uint64 { return s.next }
 
+// A Moment is when a server seals.
+type Moment struct {
+	Stamp uint64        // its latest, or zero if it has none
+	Timer time.Duration // its own
+}
+
 // Seal is SealAt with no stamp.
 func (s *Sealer) Seal(nonce chain.Nonce, lists ...[][]byte) *Batch {
-	return s.SealAt(0, nonce, lists...)
+	return s.SealAt(Moment{}, nonce, lists...)
 }
 
 // SealAt signs one or more lists of statements, none of them empty, and returns a parcel for each.
 // The nonce must be secret and random. The parcels do not show it until they are revealed.
-func (s *Sealer) SealAt(stamp uint64, nonce chain.Nonce, lists ...[][]byte) *Batch {
+func (s *Sealer) SealAt(at Moment, nonce chain.Nonce, lists ...[][]byte) *Batch {
 	b := &Batch{Parcels: make([]Parcel, len(lists)), nonce: nonce}
 	roots := make([]wire.Hash, len(lists))
 	for i := range b.Parcels {
@@ -44,7 +52,10 @@ func (s *Sealer) SealAt(stamp uint64, nonce chain.Nonce, lists ...[][]byte) *Bat
 		roots[i] = p.build().Root()
 	}
 	top := merkle.NewTree(roots)
-	seal := &chain.Seal{Process: s.process, Number: s.next, Previous: s.previous, Stamp: stamp}
+	seal := &chain.Seal{Process: s.process, Number: s.next, Previous: s.previous}
+	if at.Stamp != 0 {
+		seal.Stamp, seal.Timer = at.Stamp, uint64(at.Timer.Milliseconds())
+	}
 	seal.CommitTo(nonce)
 	s.next, s.previous = s.next+1, seal.Hash(top.Root())
 	seal.Signature = s.signer.Sign(keys.ForSeal, s.previous)

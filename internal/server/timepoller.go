@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/clock"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/sealing"
 )
 
 // A timePoller keeps the server's interval of the union's time, and steps the shards that wait for that to reach a number.
@@ -95,8 +96,10 @@ func (t *timePoller) setAlarm() {
 	}
 }
 
-// stamp returns what the next seal says of the time.
-func (t *timePoller) stamp() uint64 { return uint64(t.n.shared.Latest()) }
+// moment returns what the next seal says of the time.
+func (t *timePoller) moment() sealing.Moment {
+	return sealing.Moment{Stamp: uint64(t.n.shared.Latest()), Timer: t.n.shared.Timer()}
+}
 
 func (h host) StepAt(s charter.Shard, at time.Duration) {
 	t, sh := h.n.time, h.n.shards.byShard[s]

@@ -64,6 +64,8 @@ var scripts = []script{
 	{Behaviour{"drag", "holds back each statement and receipt for just under a time-out", Harmless}, drag},
 	{Behaviour{"freeze-clock", "leaves the clock of each shard that it leads where it is", Harmless}, freezeClock},
 	{Behaviour{"wrong-clock", "dates its entries and stamps its seals an hour ahead", Harmless}, wrongClock},
+	{Behaviour{"false-age", "shows a timer in its seals that gains a day in each second", Harmless}, falseAge},
+	{Behaviour{"stop-age", "shows a timer that stands still, and lets no shard that it leads age", Harmless}, stopAge},
 	{Behaviour{"zombie", "restarts again and again towards one peer in each shard, and goes on as before towards the other", Harmless}, zombie},
 	{Behaviour{"censor", "orders every request where it leads, but gives no caller a receipt", Harmless}, censor},
 	{Behaviour{"spoil-writes", "orders each write without its signature, so that its caller gets a true receipt for nothing", Harmless}, spoilWrites},

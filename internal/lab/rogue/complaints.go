@@ -83,6 +83,15 @@ func wrongClock(r *Rogue) conduct {
 	return conduct{hear: rewriteEach(r, func(_ charter.ID, f *frame.Time) { f.Number, f.Reserve = f.Number+ahead, f.Reserve+ahead })}
 }
 
+func falseAge(*Rogue) conduct {
+	const secondsInADay = 24 * 60 * 60
+	return conduct{gain: func(passed time.Duration) time.Duration { return passed * secondsInADay }}
+}
+
+func stopAge(*Rogue) conduct {
+	return conduct{gain: func(passed time.Duration) time.Duration { return -passed }}
+}
+
 // feignLeaving announces a planned stop in every other second, since those leave no mark.
 func feignLeaving(r *Rogue) conduct {
 	return conduct{send: rewriteEach(r, func(_ charter.ID, p *frame.Ping) { p.Leaving = r.now()/time.Second%2 == 0 })}

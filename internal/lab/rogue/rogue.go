@@ -37,7 +37,9 @@ type conduct struct {
 	claim func(m *frame.Claim)
 	// direct reports whether it has dealt with the Node's answer to a direct read.
 	direct func(a reading) bool
-	tick   func()
+	// gain returns what the timer in the Node's seals gains while some time passes.
+	gain func(passed time.Duration) time.Duration
+	tick func()
 }
 
 // A Rogue is a server.Core that is honest until it is given an order. Its frames
@@ -55,6 +57,8 @@ type Rogue struct {
 	answered    func() // is called once the answer that it has just given has left
 	isAnswering bool   // that is about to leave
 	err         error
+
+	gained, timedAt time.Duration // by its timer, and until when
 }
 
 // An errand is something that a rogue has put off.
@@ -78,7 +82,7 @@ func (r *Rogue) start() (err error) {
 	t := &tenure{seats: make([]seat, r.charter().Shards()), requests: map[wire.Hash]*frame.Call{}, signing: map[string][]func(chain.Authenticator){}}
 	setup := r.setup
 	setup.Host = host{r.setup.Host, r, t}
-	setup.Interpose = func(s *member.Server) { t.self, t.out, s.Out = s.Self, s.Out, outbox{s.Out, r} }
+	setup.Interpose = func(s *member.Server) { t.self, t.out, s.Out, s.Timer = s.Self, s.Out, outbox{s.Out, r}, r.timer }
 	setup.Sync = func(wait func() error) {
 		r.isSyncing = true
 		r.setup.Sync(wait)
@@ -119,6 +123,15 @@ func (r *Rogue) Node() *server.Node { return r.node }
 
 func (r *Rogue) charter() *charter.Charter { return r.setup.Checker.Charter() }
 func (r *Rogue) now() time.Duration        { return r.setup.Now() }
+
+func (r *Rogue) timer() time.Duration {
+	now := r.now()
+	if r.conduct.gain != nil {
+		r.gained, r.struck = r.gained+r.conduct.gain(now-r.timedAt), true
+	}
+	r.timedAt = now
+	return now + r.gained
+}
 
 func (r *Rogue) randomHash() (h wire.Hash) {
 	r.setup.Random(h[:])

@@ -122,6 +122,9 @@ func (s *Stage) HasForgottenAll() bool {
 	return !slices.ContainsFunc(s.w.ledgers, (*ledger).hasLeftovers)
 }
 
+// Age returns a shard's, by its final ledger.
+func (s *Stage) Age(shard charter.Shard) time.Duration { return s.w.ledgers[shard].book().Age() }
+
 // HasLocks reports whether a transaction is unfinished at the end of a shard's final ledger.
 func (s *Stage) HasLocks(shard charter.Shard) bool { return s.w.ledgers[shard].book().HasLocks() }
 
