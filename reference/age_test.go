@@ -239,3 +239,22 @@ func TestAClientsTinyStepsDoNotCount(t *testing.T) {
 		t.Errorf("%v counts as %v", pace, b.age(0))
 	}
 }
+
+func TestATransactionsMemoOutlastsTheSwitch(t *testing.T) {
+	for _, rules := range []int{charter.FourthRules - 1, charter.FourthRules} {
+		b := bankUnder(t, rules)
+		pay := func() *reference.Txn {
+			return b.Sign("c1", reference.Txn{Actions: b.payment(10, 0).Actions, Idempotency: reference.NewIdempotency("once")})
+		}
+		first := b.Commit(pay())
+		b.Now += 100 * hour
+		b.Amend(chartertest.Amended(b.Charter, setRules(reference.NewestRules)))
+		b.Wait(time.Second)
+		b.exchangeReports()
+		b.live(day)
+		if again := b.Commit(pay()); again.Vote.Cause != reference.CauseRepeated || again.Vote.Revision != first.Vote.Revision {
+			t.Errorf("the repeat of a payment under rules %d gives %+v", rules, again.Vote)
+		}
+		b.expectData(payer, "90")
+	}
+}
