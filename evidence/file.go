@@ -11,7 +11,7 @@
 //
 // In the shapes of package wire:
 //
-//	file = "ledgerwatch evidence 3\n" union[32] tag item check[4]
+//	file = "ledgerwatch evidence 3\n" union[32] ['5'] tag item check[4]
 //
 // The tag is a byte for the item's type, whose comment gives its encoding. The check begins the SHA-256 of all
 // between it and the first line. It proves nothing, but tells a damaged file from one that needs a newer charter.
@@ -22,8 +22,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -103,6 +105,26 @@ func (p *Receipt) tag() byte {
 // boundTag is that of a receipt whose result older verifiers cannot read. By an unknown tag they give no verdict, where they would say that it is invalid.
 const boundTag = 'P'
 
+// newerTag goes before the tag of an item that has a stamp or a decider, for the same reason. It bears on no verdict of this program.
+const newerTag = '5'
+
+// isNewer reports whether an item needs that tag, given its encoding.
+func isNewer(item Item, encoded []byte) bool {
+	if p, is := item.(*Receipt); is && p.Vouches != nil { // which are too many to decode again
+		return slices.ContainsFunc(p.Vouches[:], func(v epoch.SignedVouch) bool { return v.By.Seal.Stamp != 0 })
+	}
+	r := wire.NewReader(encoded)
+	newItem(item.tag()).Read(r)
+	return r.HasNewer()
+}
+
+func readTag(r *wire.Reader) byte {
+	if tag := r.Byte(); tag != newerTag {
+		return tag
+	}
+	return r.Byte()
+}
+
 // newItem returns an empty item of the type with that tag, or nil.
 func newItem(tag byte) Item {
 	if tag == boundTag {
@@ -144,7 +166,10 @@ func File(c *charter.Charter, item Item) []byte { return Encode(c.Union(), item)
 func Encode(union wire.Hash, item Item) []byte {
 	const usual = 2688 // has room for the receipt of eight firms
 	b := append(append(make([]byte, 0, usual), title...), union[:]...)
-	b = item.Append(append(b, item.tag()))
+	tagAt := len(b)
+	if b = item.Append(append(b, item.tag())); isNewer(item, b[tagAt+1:]) {
+		b = slices.Insert(b, tagAt, newerTag)
+	}
 	check := wire.Sum(b[len(title):])
 	return append(b, check[:checkSize]...)
 }
@@ -164,7 +189,7 @@ func checkedBody(file []byte) []byte {
 // KindOf returns what a file claims to hold, or 0.
 func KindOf(file []byte) Kind {
 	if at := len(title) + len(wire.Hash{}); len(file) > at && bytes.HasPrefix(file, []byte(title)) {
-		if item := newItem(file[at]); item != nil {
+		if item := newItem(readTag(wire.NewReader(file[at:]))); item != nil {
 			return item.Kind()
 		}
 	}
@@ -201,7 +226,7 @@ func Decode(union wire.Hash, file []byte) (Item, error) {
 		return nil, errors.New("the file is larger than any evidence can be")
 	}
 	r := wire.NewReader(checkedBody(file))
-	other, tag := r.Hash(), r.Byte()
+	other, tag := r.Hash(), readTag(r)
 	item := newItem(tag)
 	switch {
 	case r.Err() != nil:

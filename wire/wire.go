@@ -64,10 +64,18 @@ func AppendStrings(b []byte, list [][]byte) []byte {
 type Reader struct {
 	rest []byte
 	err  error
+
+	hasNewer bool
 }
 
 // NewReader returns a Reader of b.
 func NewReader(b []byte) *Reader { return &Reader{rest: b} }
+
+// NoteNewer records that the input has a part which earlier releases take for damage.
+func (r *Reader) NoteNewer() { r.hasNewer = true }
+
+// HasNewer reports whether any part has called NoteNewer.
+func (r *Reader) HasNewer() bool { return r.hasNewer }
 
 // Fail records that the input is malformed, unless an error came earlier.
 func (r *Reader) Fail(reason string) {
