@@ -46,6 +46,6 @@ These are by arithmetic.
 ## What is left
 
 - A rogue home leader is back within seconds of being replaced. That is enough for its successor to forget transactions, but not for a step of 225 s, so it can keep old versions from expiring. A rogue client that races the leader's steps can halve the age's rate. Both only delay expiry.
-- An entry ends only so many records, and the horizon moves only at a checkpoint. Ticks do both for now. Without them, a leader must follow a step with empty entries.
+- An entry ends only so many records, and a store sees the horizon only at a checkpoint. Ticks do both for now. Without them, a leader must follow a step with empty entries.
 - The quota's periods still go by the clock, so a leap frees a firm's quota of replaced versions early.
 - Records that a leap had already ended under rules 1 to 3 cannot come back. Members that noted them still refuse their repeats, for a day of age (`internal/member/lapses.go`).

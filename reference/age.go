@@ -80,7 +80,8 @@ func (m *Machine) pace(get func(wire.Hash) []byte) time.Duration {
 		return 0
 	}
 	h, limits := &m.header, m.terms.Limits()
-	horizon, visits := parseExpiry(get(expiryKey), h, m.began).Horizon, readQueue(wire.NewReader(get(visitsKey)))
+	x, visits := parseExpiry(get(expiryKey), h, m.began), readQueue(wire.NewReader(get(visitsKey)))
+	highest := h.newest.Revision + max(x.Lateness(limits), m.late) // of any version, as a late one lies in front of higher ones
 	var paces []time.Duration
 	await := func(awaits bool, pace time.Duration) {
 		if awaits {
@@ -92,8 +93,8 @@ func (m *Machine) pace(get func(wire.Hash) []byte) time.Duration {
 	await(kept > 0, Memory/4+time.Duration(m.terms.Shards())*time.Second/4) // their reports take longer in a larger union too
 	await(h.memos.first != h.memos.next, longestPace)
 	await(visits.first != visits.next, longestPace)
-	await(h.newest.Revision > horizon.Values, limits.ValuesTerm()/16)
-	await(h.newest.Revision > horizon.Versions, limits.History/16)
+	await(highest > x.Values, limits.ValuesTerm()/16)
+	await(highest > x.Versions, limits.History/16)
 	if len(paces) == 0 {
 		return 0
 	}
@@ -129,6 +130,7 @@ func (m *Machine) growOlder(receipts []Receipt) {
 	a.values = max(a.values, passed.clockBefore(limits.ValuesTerm()))
 	a.versions = max(a.versions, passed.clockBefore(limits.History))
 	m.saveAging(a)
+	m.moveHorizon()
 }
 
 // since returns how long the middle one of the three members' timers has run since an earlier receipt. Timers of different epochs may be of different processes.

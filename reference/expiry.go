@@ -76,7 +76,7 @@ func ExpiryUnder(src trie.Source, root trie.Ref) (Expiry, error) {
 	return parseExpiry(found.Value, &h, h.clock), err
 }
 
-// moveHorizon is a part of each checkpoint.
+// moveHorizon is a part of each checkpoint, and of each step of age.
 func (m *Machine) moveHorizon() {
 	if m.terms.Rules() < charter.FourthRules {
 		return
@@ -89,7 +89,8 @@ func (m *Machine) moveHorizon() {
 	if m.goesByAge() {
 		outlived = uint64(m.aging().versions)
 	}
-	if x.late = max(x.late, m.late); uint64(x.turned) < outlived {
+	x.late, m.late = max(x.late, m.late), 0
+	if uint64(x.turned) < outlived {
 		x.late, x.earlier, x.turned = 0, x.late, now
 	}
 	var due Horizon
