@@ -41,7 +41,7 @@ func (b bank) horizon(s charter.Shard) reference.Horizon {
 
 // keyedPut is a write to the payer's shard, by a new process each time.
 func (b bank) keyedPut(name string) *reference.Result {
-	process := referencetest.NewClient(founded, "c1", uint64(b.Shards[0].Machine.Point().Index))
+	process := referencetest.NewClient(founded, "c1", b.Shards[0].Machine.Point().Index)
 	return b.Step(process.Put(on(0, "bill"), "paid", referencetest.Idempotent(name), signedAt(b.Now))).Result
 }
 
