@@ -294,7 +294,7 @@ func TestATransactionThatItsShardHasForgottenIsUnknown(t *testing.T) {
 			t.Errorf("it ends with %v", err)
 		}
 	})
-	b.run(20 * time.Second)
+	b.runAging(0, 20*time.Second)
 	b.script = watch
 	if b.run(10 * time.Second); !ended {
 		t.Error("it has not ended")
