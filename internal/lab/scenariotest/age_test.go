@@ -2,11 +2,14 @@ package scenariotest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // A rogue's timer gains a day in each second, while the union's time leaps by more than a memo's life.
@@ -61,5 +64,31 @@ func TestAShardWithNothingToExpireTakesNoStepOfAge(t *testing.T) {
 		if s.Wait(time.Minute); s.Age(0) != age {
 			s.Error("the shard ages quickly, though only a session awaits expiry")
 		}
+	})
+}
+
+// L3000. The notes are those that 63a61d31 left when a leap under rules 3 had ended a memo.
+func TestARepeatWhoseMemoALeapHadEndedIsNotApplied(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		repeat := session.Op{Kind: reference.Put, Key: []byte("k"), Value: []byte("again"), IdempotencyKey: "once"}
+		s.put(alice, "k", "first")
+		q := reference.Request{Op: reference.Put, Client: alice, Key: repeat.Key, Idempotency: reference.NewIdempotency("once")}
+		memo, _ := s.storedCopy(a).Records().MemoOf(&q)
+		s.Kill(a, b, c)
+		for _, id := range []charter.ID{a, b, c} {
+			image, ofShard := s.Image(id), []byte{'M', 0, 0, 0, 0}
+			image.Set(append(ofShard, 'l'), []byte{1, 1})
+			image.Set(slices.Concat(ofShard, []byte{'m'}, memo[:]), []byte{1})
+			if sync, err := image.Commit(); err != nil || sync() != nil {
+				s.Fatal("the notes cannot be stored")
+			}
+			s.StartOn(id, image)
+		}
+		s.awaitHome()
+		s.Call(alice, repeat, 2*second, func(*session.Result, error) {})
+		s.Wait(3 * second)
+		s.expect(bob, "k", "first")
+		repeat.IdempotencyKey = "another"
+		s.must(alice, repeat)
 	})
 }
