@@ -64,11 +64,13 @@ It now brings that word too (`TestARecoveryTearsNoPaymentBetweenOtherShards`).
 But let the decider commit, tell one shard, and be restored from a backup in which it has only prepared. If the shard that heard has forgotten by then, the rest abort, and the payment is torn. Rules 4 prevent that.
 So all participants still keep a commit until all have reported, and a decider that prepared in an earlier era decides nothing alone (`TestADeciderThatLostItsCommitLearnsItFromAnother`).
 
+**A leader whose time was 1.8 s behind had all its shard's transactions refused (H3740).** It reached each birth only after the deadline, and followers bore that much, as an idle shard's clock lags too.
+They now also judge how old each entry's time is when it comes, and bear a second (`TestALeaderThatHoldsItsClockBackKeepsNoPaymentOut`).
+
 **Doubt did not spread.** At first the others took a restored decider's doubt for a plain vote, and stayed locked. `TestNoRecoveriesMakeTwoLedgersDisagree` shows that.
 
 ## What is left
 
 - Deadlines remain, and still bound a transaction's revision. Records expire by [the shard's age](expiry-by-age.md).
 - Contended writers of several shards are about 15% slower than under rules 4, as the table shows.
-- A leader whose time is 1.8 s behind reaches each birth only after the deadline, and followers bear that much (H3740). At 1.2 s payments were made, and at 3 s it was replaced. Followers should judge a fresh entry's time more strictly than an idle shard's.
 - A stalled decider keeps its transactions' other keys locked, and a rogue can name one on purpose.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -42,9 +41,8 @@ func (s *wideScene) transferBesideALateLeader(decidingKey string) {
 	}
 }
 
-// H3740. The leader reaches each birth only after the deadline, but is not far enough behind to lose its seat.
+// H3740. The leader reaches each birth only after the deadline, though its shard's clock is no further behind than an idle one's may be.
 func TestALeaderThatHoldsItsClockBackKeepsNoPaymentOut(t *testing.T) {
-	knownbug.Open(t, "H3740", "the payment fails")
 	playCarried(t, 2, func(s *wideScene) {
 		s.openAccounts("10", debtor, creditor)
 		s.Mislead(twoShards.Home(1)[0], 9*second/5)
