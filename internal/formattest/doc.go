@@ -12,4 +12,6 @@
 // a proven lie, and was then killed amid payments. This makes such archives, from a clone with its whole history:
 //
 //	go test ./internal/formattest -run Killed -release COMMIT
+//
+// testdata/frozen/63a61d31.zip is a union in which that release had frozen two copies after a restore.
 package formattest

@@ -75,6 +75,10 @@ func TestOldVersionsThatDoNotHangTogetherFrameNobody(t *testing.T) {
 			}
 			p.forgePast(record, map[string]*reference.Record{p.key: record})
 		},
+		"two records have one row, as on an older disk": func(p *plot) {
+			p.honest.store.KeepOldLayoutWhile(func() bool { return true })
+			p.forgePast(none, map[string]*reference.Record{p.key: p.version(p.key, 30, none, none), p.ghost: p.version(p.ghost, 30, none, none)})
+		},
 		"two records have one place in the index": func(p *plot) {
 			p.forgePast(none, map[string]*reference.Record{p.key: p.version(p.key, 30, none, none), p.ghost: p.version(p.ghost, 30, none, none)})
 		},
@@ -102,7 +106,13 @@ func TestAFetchedVersionInThePlaceOfOneThatWasRunFramesNobody(t *testing.T) {
 
 // K11. However little time its walks get, a copy that has filled from a true root comes to serve all of its past.
 func TestACopyThatHasFilledServesOldRevisionsOnceItHasTracedThem(t *testing.T) {
+	t.Run("rows with hashes", func(t *testing.T) { expectPastServed(t, false) })
+	t.Run("rows of an older disk", func(t *testing.T) { expectPastServed(t, true) })
+}
+
+func expectPastServed(t *testing.T, hasOldLayout bool) {
 	p := newPlotUnder(t, charter.FourthRules)
+	p.honest.store.KeepOldLayoutWhile(func() bool { return hasOldLayout })
 	first := must(reference.ParseRecord(p.put(p.key, "first")))
 	for range deep {
 		p.put(p.key, "later")
