@@ -51,4 +51,13 @@ Each was taken out in turn, with the tests of `internal/store` at their default 
 | Evictions from the edits | `TestALockThatOutlivesItsTransactionFramesNobody` |
 | Earlier records from the edits | `TestALockThatAWriteIgnoresFramesNobody` |
 
+With all of them in, no search convicted the server or failed its store:
+
+| Search | Tries |
+|---|--:|
+| `TestNoStateFramesOrFailsTheServerThatFillsFromIt` | 5,500 |
+| `TestNoTangleOfVersionsFramesTheServerThatFillsFromIt` | 5,500 |
+| `TestNoFalseStateFramesAServerAmidAmendments` and `TestNoFalseStateFramesAServerThatIsNearlyUpToDate`, with `-upheavals 3000` | 6,000 |
+| `TestNoStateThatIsAimedAtOneDefenceFramesAServer`, with `-aimed 300` | 1,500 |
+
 The argument is not machine-checked. A new short cut for a claim or an answer must fit one of its steps.
