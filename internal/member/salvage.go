@@ -141,7 +141,8 @@ func (h *holders) count(atLeast, now time.Duration) (firms int) {
 // isToBeSalvaged leaves out a copy that has diverged within its own era. That shows a bug or collusion, and waits for its operator.
 // One of an earlier era may contradict the receipts only because a recovery has given its entries up.
 func (m *Member) isToBeSalvaged() bool {
-	return m.state == Frozen && !m.copy.Diverged() || m.filler.isUnproven() && (m.state == Frozen || m.isOfNoUse())
+	awaitsOperator := m.copy.Diverged() && !m.filler.isUnproven()
+	return !awaitsOperator && (m.state == Frozen || m.filler.isUnproven() && m.isOfNoUse())
 }
 
 // tickSalvage empties a copy that the shard can do without.

@@ -48,7 +48,7 @@ func (p plant) in(pkg string) plant {
 }
 
 // noRefill keeps salvage from mending a copy that a plant has spoilt.
-var noRefill = never(salvage, "return «!m.copy.Diverged()» && (m.state == Frozen")
+var noRefill = never(salvage, "return «!awaitsOperator» && (m.state == Frozen")
 
 // Each plant takes out one rule, from every place that enforces it. Most have the names that package model gives them.
 var plants = []plant{
