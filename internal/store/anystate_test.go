@@ -120,12 +120,41 @@ func (s *scheme) outlastVersions(filled store.Final) {
 
 func (s *scheme) passHours(hours uint64, filled store.Final) {
 	for hour := range hours {
-		if s.Now += reference.Time(time.Hour); !s.run() {
+		if !s.passHour(hour, filled) {
 			return
 		}
-		s.follow(hour, filled)
 	}
 	s.tryAll()
+}
+
+// passHour also shows the shard, by its members' timers, that it has aged. It reports whether the reference could run all that.
+func (s *scheme) passHour(seed uint64, filled store.Final) bool {
+	var shown []reference.Receipt
+	ask := func(receipts ...reference.Receipt) bool {
+		if s.shard.Machine.Pace() == 0 {
+			return true
+		}
+		if !s.run(referencetest.Call{Request: (*reference.Txn)(nil).Ask(s.Charter.Home(0)[0], 0, receipts...)}) {
+			return false
+		}
+		s.follow(seed, filled)
+		shown = append(shown, s.lastReceipt())
+		return true
+	}
+	if !ask() {
+		return false
+	}
+	if s.Pass(time.Hour); !ask() || !ask(shown...) || !s.run() {
+		return false
+	}
+	s.follow(seed, filled)
+	return true
+}
+
+// lastReceipt returns that of the first request in the newest entry.
+func (s *scheme) lastReceipt() reference.Receipt {
+	o := s.shard.Outcomes[len(s.shard.Outcomes)-1]
+	return epoch.Carry(s.shard.Epoch, &s.shard.Final(o).Vouches, o.Encoded(0), o.Path(0))
 }
 
 // A scheme is a plot that goes by chance.
@@ -188,8 +217,7 @@ func (s *scheme) prepare(a reference.Action) (hasRun bool) {
 	if !s.run(s.Preparation(txn, 0)) {
 		return false
 	}
-	o := s.shard.Outcomes[len(s.shard.Outcomes)-1]
-	vote := epoch.Carry(s.shard.Epoch, &s.shard.Final(o).Vouches, o.Encoded(0), o.Path(0))
+	vote := s.lastReceipt()
 	s.unasked = append(s.unasked, len(s.txns))
 	s.txns, s.votes = append(s.txns, txn), append(s.votes, s.Prepare(txn, 1, vote).Receipt())
 	return true

@@ -54,8 +54,14 @@ func recordItem(key string, value []byte) trie.Item {
 
 // falsify takes a checkpoint, and returns a receipt for a root in which the items that edit returns are changed.
 func (p *plot) falsify(edit func(state []trie.Item) []trie.Item) store.Final {
-	p.Wait(time.Minute)
+	p.Pass(time.Minute)
+	for shard := range charter.Shard(len(p.Shards)) {
+		p.Union.Run(shard)
+	}
 	final := p.final()
+	if final.Checkpoint.Index != final.Index {
+		p.Fatalf("the ledger does not end in a checkpoint, so nothing could follow the false root")
+	}
 	var state []trie.Item
 	p.visit(trie.Ref{Hash: final.Checkpoint.Root}, func(n *trie.Node) { state = append(state, n.Items...) })
 	final.Checkpoint.Root = must(p.shard.State.Advance(final.Checkpoint.Root, slices.SortedFunc(slices.Values(edit(state)), trie.Compare)))
