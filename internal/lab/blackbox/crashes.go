@@ -192,14 +192,28 @@ func startedTwice(t *trial) {
 	}
 }
 
-// councillorFaults kills the whole council, which is off the data path, and then crashes councillors while they decide.
+// timeLapsesWithin is the two seconds for which the councillors' last word on the time counts, and one to spare.
+const timeLapsesWithin = 3 * time.Second
+
+// councillorFaults kills the whole council, without which gets go on and writes stop, and then crashes councillors while they decide.
 func councillorFaults(t *trial) {
 	council := t.councillors()
 	since := t.now()
 	t.do("kill", council...)
+	down := t.now()
 	t.pass(5)
-	t.noneFails(servesAgain, since, callTimeout)
+	until := t.now()
+	t.pass(callTimeout.Seconds() - 2)
+	for _, c := range t.during(since, t.now()) {
+		if c.Op == "get" && c.Start < until {
+			t.rule(servesAgain, c.answered() && c.End-c.Start < timeLapsesWithin, "with no council: %v", c)
+		}
+		if c.writes() && c.Start > down+timeLapsesWithin {
+			t.rule(servesAgain, c.Outcome != wrote, "with no councillor to tell the time: %v", c)
+		}
+	}
 	t.mend()
+	t.expectService(servesAgain, "the whole council restarted")
 	for _, s := range t.shuffled() {
 		t.rng.Shuffle(len(council), func(i, j int) { council[i], council[j] = council[j], council[i] })
 		t.do("kill", s)
