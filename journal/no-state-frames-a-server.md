@@ -55,9 +55,11 @@ With all of them in, no search convicted the server or failed its store:
 
 | Search | Tries |
 |---|--:|
-| `TestNoStateFramesOrFailsTheServerThatFillsFromIt` | 5,500 |
-| `TestNoTangleOfVersionsFramesTheServerThatFillsFromIt` | 5,500 |
-| `TestNoFalseStateFramesAServerAmidAmendments` and `TestNoFalseStateFramesAServerThatIsNearlyUpToDate`, with `-upheavals 3000` | 6,000 |
-| `TestNoStateThatIsAimedAtOneDefenceFramesAServer`, with `-aimed 300` | 1,500 |
+| `TestNoStateFramesOrFailsTheServerThatFillsFromIt` | 1,500 |
+| `TestNoTangleOfVersionsFramesTheServerThatFillsFromIt` | 1,000 |
+| `TestNoFalseStateFramesAServerAmidAmendments` and `TestNoFalseStateFramesAServerThatIsNearlyUpToDate`, with `-upheavals 1000` | 2,000 |
+| `TestNoStateThatIsAimedAtOneDefenceFramesAServer`, with `-aimed 100` | 500 |
+
+Another 18,500 tries passed earlier, and are not counted: those under rules 5 may have stopped at the false root, which then lay before the end of the ledger. The tests now check for that.
 
 The argument is not machine-checked. A new short cut for a claim or an answer must fit one of its steps.

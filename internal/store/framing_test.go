@@ -54,14 +54,7 @@ func recordItem(key string, value []byte) trie.Item {
 
 // falsify takes a checkpoint, and returns a receipt for a root in which the items that edit returns are changed.
 func (p *plot) falsify(edit func(state []trie.Item) []trie.Item) store.Final {
-	p.Pass(time.Minute)
-	for shard := range charter.Shard(len(p.Shards)) {
-		p.Union.Run(shard)
-	}
-	final := p.final()
-	if final.Checkpoint.Index != final.Index {
-		p.Fatalf("the ledger does not end in a checkpoint, so nothing could follow the false root")
-	}
+	final := p.nextCheckpoint()
 	var state []trie.Item
 	p.visit(trie.Ref{Hash: final.Checkpoint.Root}, func(n *trie.Node) { state = append(state, n.Items...) })
 	final.Checkpoint.Root = must(p.shard.State.Advance(final.Checkpoint.Root, slices.SortedFunc(slices.Values(edit(state)), trie.Compare)))
@@ -580,5 +573,23 @@ func TestAHeaderThatIsNotWrittenBackAsItWasReadFramesNobody(t *testing.T) {
 	p.honest.Append(p.shard.Find(p.final().Point), store.Note{})
 	if o := p.honest.Run(); !evidence.Agrees(new(p.shard.Vouch(o)), p.shard.Replay(p.since, o.Point)) {
 		t.Error("after a restart, its vouch is wrong")
+	}
+}
+
+// nextCheckpoint ends the ledger in one, or nothing could follow a false root. A shard whose clock is far ahead has none.
+func (p *plot) nextCheckpoint() store.Final {
+	for minutes := 1; ; minutes++ {
+		p.Pass(time.Minute)
+		for shard := range charter.Shard(len(p.Shards)) {
+			p.Union.Run(shard)
+		}
+		if final := p.final(); final.Checkpoint.Index == final.Index {
+			return final
+		} else if minutes == 3 {
+			if p.shard.Machine.Clock() <= p.Now {
+				p.Fatalf("no checkpoint comes")
+			}
+			return final
+		}
 	}
 }
