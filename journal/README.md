@@ -52,6 +52,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [proofs-from-signed-roots.md](proofs-from-signed-roots.md): the third design's proofs, three ways in which they could have framed a server, and what they leave to challenges.
 - [audits-from-outside.md](audits-from-outside.md): who may replay a ledger without holding it, and what paces spot checks.
 - [upgrades.md](upgrades.md): switching the rules of a running union, and changing its firms. *Partly superseded.*
+- [the-upgrade-to-rules-5.md](the-upgrade-to-rules-5.md): why shards stand still before the switch, what going back needs, and what the first rehearsals found.
 - [deleting-old-service.md](deleting-old-service.md): what went with service under rules 1 to 4, and what must stay for their data.
 
 **Shards, epochs and servers**

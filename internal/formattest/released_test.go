@@ -51,7 +51,8 @@ type outcome struct {
 func (k *keyedTxn) send(ctx context.Context, g lab.Gateway) (o outcome) {
 	request := must(http.NewRequestWithContext(ctx, http.MethodPost, "http://"+g.HTTP+"/v1/txn", strings.NewReader(k.Txn)))
 	request.Header.Set("Idempotency-Key", k.Key)
-	response := must(http.DefaultClient.Do(request))
+	response, err := http.DefaultClient.Do(request)
+	must(0, err)
 	defer response.Body.Close()
 	must(0, json.Unmarshal(must(io.ReadAll(response.Body)), &o))
 	o.Status = response.StatusCode

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -91,5 +92,28 @@ func TestLongEnrolledMembersTakeOver(t *testing.T) {
 	defer c.Close()
 	if r, err := c.Get(ctx, []byte("k")); err != nil || string(r.Value) != "v" {
 		t.Errorf("got %+v, %v", r, err)
+	}
+}
+
+func TestUpSwitchesTheRulesWithoutAnAbsentFirm(t *testing.T) {
+	ctx, dir := labtest.Context(t), labtest.Dir(t)
+	put := func(g lab.Gateway) error {
+		_, err := g.Call(ctx, http.MethodPut, "/v1/kv/trade", nil)
+		return err
+	}
+	before := labtest.Up(t, lab.Config{Dir: dir, Terms: lab.Terms{Servers: 5, Shards: 5, Rules: charter.FourthRules}})
+	if err := put(before.Manifest().Gateways[0]); err == nil || !strings.Contains(err.Error(), "set-term rules 5") {
+		t.Fatal("before the switch, a put gives", err)
+	}
+	if err := before.Close(); err != nil {
+		t.Fatal(err)
+	}
+	u := labtest.Up(t, lab.Config{Dir: dir, Terms: lab.Terms{Rules: charter.FifthRules}, Absent: []string{"f5"}})
+	if m := u.Manifest(); len(m.Servers) != 4 || put(m.Gateways[0]) != nil {
+		t.Fatalf("after the switch a put fails, or the absent firm runs: %+v", m)
+	}
+	err := errors.Join(u.StartAll([]string{"council-f5", "s5", "gateway-f5"}), u.AwaitUpgraded(ctx))
+	if err := errors.Join(err, put(u.Manifest().Gateways[4])); err != nil {
+		t.Fatal(err)
 	}
 }

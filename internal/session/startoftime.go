@@ -54,6 +54,7 @@ func (t *TimeCheck) Step() (isOver bool, err error) {
 	}
 	t.askShards()
 	above, now := t.highest, t.s.host.Now()
+	t.showHighest(now)
 	if silent := len(t.states) - t.answered; silent > 0 {
 		if silent > t.answered || now-t.answeredAt < clocksPatience {
 			return false, fmt.Errorf("%w: %d of the %d shards have not told their clocks, above which the union's time must start: start their servers, see `ledgerwatch status`, and publish again",
@@ -67,14 +68,21 @@ func (t *TimeCheck) Step() (isOver bool, err error) {
 		return true, nil
 	case !t.isSwitch():
 		return true, fmt.Errorf("%w: shards may have given revisions up to %s: give a start that is later than that, and than the moment of publishing", ErrRefused, above.Wall().Format(time.RFC3339))
-	case now >= t.showAt:
-		t.showAt = now + showClockEvery
-		for _, id := range t.s.charter().Councillors() {
-			t.s.send(id, &frame.ShardClock{Receipt: t.receipt})
-		}
 	}
 	return false, fmt.Errorf("%w: the union's time has yet to pass %s, which the shards have reached: start the councillors, see `ledgerwatch status`, and publish again",
 		ErrRefused, above.Wall().Format(time.RFC3339))
+}
+
+// showHighest does not wait for the silent shards. One may be silent just because the union's time has not reached the last entries
+// of the earlier program, without which its members cannot close their epoch.
+func (t *TimeCheck) showHighest(now time.Duration) {
+	if !t.isSwitch() || t.answered == 0 || now < t.showAt {
+		return
+	}
+	t.showAt = now + showClockEvery
+	for _, id := range t.s.charter().Councillors() {
+		t.s.send(id, &frame.ShardClock{Receipt: t.receipt})
+	}
 }
 
 func (t *TimeCheck) warnOfSilent() {

@@ -88,3 +88,27 @@ func TestAStartBelowAShardsClockIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// The others may be silent because their closers wait for that time.
+func TestTheSwitchShowsTheCouncillorsAClockWhileMostShardsAreSilent(t *testing.T) {
+	w := newWorld(t, 4, awaitingUpgrade)
+	w.advance(0, time.Hour)
+	var shown reference.Time
+	w.script = func(to charter.ID, f frame.Frame) bool {
+		switch f := f.(type) {
+		case *frame.ShardClock:
+			shown = f.Clock()
+		case *frame.Requests:
+			for _, c := range f.Calls {
+				if c.Shard == 0 {
+					w.serveCalls(to, []frame.Call{c})
+				}
+			}
+			return true
+		}
+		return false
+	}
+	if isOver, _ := w.checkTime("rules", "5")(8 * time.Second); isOver || shown < reference.Time(time.Hour) {
+		t.Errorf("over: %v, and the councillors were shown %v", isOver, time.Duration(shown))
+	}
+}

@@ -296,7 +296,8 @@ func (u *upgrade) lieLate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(u.verify(ctx, verifier, proof, lab.Guilty), u.AwaitVacated(ctx, u.Charter.Named(lateLiar).ID))
+	return errors.Join(u.verify(ctx, verifier, proof, lab.Guilty), u.verify(ctx, u.oldProgram("ledgerwatch-verify"), proof, lab.UnknownRules),
+		u.AwaitVacated(ctx, u.Charter.Named(lateLiar).ID))
 }
 
 // saveProof reads from a server that has been told to lie, until there is a proof against it. It returns the name of that file in the directory.
