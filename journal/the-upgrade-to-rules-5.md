@@ -1,5 +1,7 @@
 # The upgrade to rules 5
 
+> **Current.**
+
 ## The problem
 
 This program serves only under rules 5, so a union pauses: all firms restart on it, and then sign the switch. Until they sign they must be able to go back.
