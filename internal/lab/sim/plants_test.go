@@ -99,7 +99,7 @@ var plants = []plant{
 	undoing("W2011", 1, never("reference/idempotency.go", "«m.terms.Member(client).Standing == charter.Active»")).alsoIn("mixed-races"),
 	undoing("W2012", 1, always("internal/comparing/memos.go", "«slices.ContainsFunc(slices.Collect(try.Keys), isLowest)»")).alsoIn("mixed-races"),
 	undoing("L2008", 0, never("reference/idempotency.go", "«h.clock.Sub(from) > longestStep»")).alsoIn("mixed-time"),
-	aimed("L2004", "TestARecoveryTearsNoPaymentBetweenOtherShards/paid1", never("reference/doubt.go", "«v.State == Forgotten && era != 0»")),
+	aimed("L2004", "TestARecoveryTearsNoPaymentBetweenOtherShards/paid1/the_lost_shard_decides", never("reference/doubt.go", "«v.State == Forgotten && era != 0»")),
 	aimed("H2001", "TestTheCostOfEndingATransactionGrowsLinearlyWithItsShards", never("internal/member/ending.go", "if «e.txn.HasDecider()» {")),
 	aimed("H2002", "TestAnUndecidedAddEndsThoughManyOlderOnesWaitForIt", before("internal/member/resolver.go", "r.endings = nil", "list = list[:min(len(list), 256)]")),
 	aimed("H2003", "TestLocksEndWhileNoMemberOfAShardIsAmongItsCandidates", before("internal/member/errands.go", "members := c.lane(shard).members", "return union.Candidates(shard)")),
