@@ -72,6 +72,8 @@ But two signatures of three are not final, and the patches for that never conver
 - [at-most-once.md](at-most-once.md): sessions for signed writes. *Partly superseded.*
 - [connections.md](connections.md): the transport. *Partly superseded.*
 - [where-the-peak-goes.md](where-the-peak-goes.md): the budget of a call, what makes the tail and the refusals, and eleven things that did not pay.
+- [the-budget-of-a-call.md](the-budget-of-a-call.md): 240 servers with a core each, a call against its limits, and trials that halved it or failed.
+- [the-deciding-goroutine.md](the-deciding-goroutine.md): what the fifth rules cost, by cause, and what runs for over a millisecond.
 - [measuring-afresh.md](measuring-afresh.md): every run behind the page on performance; the peak's tail rises when the device stalls.
 - [the-peaks-tail.md](the-peaks-tail.md): what a server writes, pacing the index, and a witness that walked too far.
 - [attacks-on-the-servers-speed-work.md](attacks-on-the-servers-speed-work.md): pacing stalled no write, and a starved union stays down with or without the new ticks.

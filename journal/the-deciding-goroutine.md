@@ -1,0 +1,51 @@
+# What the fifth rules cost, and what holds up the deciding goroutine
+
+> **Current.**
+
+## The problem
+
+The fifth rules brought polls for the time, stamps in seals, age, and [invariants for the indexes](no-state-frames-a-server.md). Nobody had measured them together, against [the budget](the-budget-of-a-call.md).
+
+All runs here share five cores of a busy 32-core AMD EPYC with their clients and councillors. The servers' batch interval is fixed at 6 ms, by an edit of `chooseInterval`.
+
+    peak: ledgerwatch-lab bench --shifting --keys 20000 --servers 4 --firms 4 --shards 333 --rate 25000 --duration 12s
+    thin: ledgerwatch-lab bench --shifting --keys 20000 --servers 6 --firms 6 --shards 50 --rate 4750 --duration 10s
+
+A server so has the seats that it has at the peak, and four fifths of the calls; or the seats and calls that it has among 240.
+
+## What the rules added
+
+| µs a call, three runs in turns | 63a61d31 | 535e46be6 |
+|---|---|---|
+| Peak: servers with the council | 81.3, 77.6, 79.1 | 86.2, 84.9, 82.9 |
+| The council alone | 1.2, 1.2, 1.2 | 4.0, 4.0, 3.9 |
+| Clients | 41.3, 41.5, 42.7 | 43.0, 43.2, 43.1 |
+| Thin: servers with the council | 201, 246, 244 | 257, 278, 260 |
+| The council alone | 8.6, 11.6, 12.2 | 35.4, 37.7, 35.2 |
+
+At the peak the median write rose by 1 ms, to 23.7, and a call writes 8% more bytes. The causes are from one profile of each, with the adaptive interval, and are good to about 0.3 µs.
+
+| Cause | µs a call at the peak |
+|---|--:|
+| Councillors answer polls. That is 2% of a core for each, whatever the load: by arithmetic 110 µs a frame | +2.8 |
+| Each reading of the timer is a system call, since it is `CLOCK_MONOTONIC_RAW` | +1.3 |
+| Age: each entry parses an item that is still absent, and formats an error for that | +0.9 |
+| Edits: noting them, and checking that the changes explain them | +1.1 |
+| Stamps in seals, and the server's latest | under 0.5 |
+| The invariants ended the look for a rival of each stored version | −4.6 |
+
+Those add up to about 2 of the 5 µs. We did not find the rest, which is within the spread of such runs.
+
+## What runs long
+
+Timers in four servers gave these, in 12 s of the peak. The first four rows are the thread's own time, and the last is by the wall clock.
+
+| | Count | Mean, µs | Over 1 ms | Longest, ms |
+|---|--:|--:|--:|--:|
+| Taking a checkpoint | 1,207 | 134 | 0 | 0.3 |
+| Storing one | 1,205 | 388 | 3 | 1.3 |
+| The tick of all shards | 961 | 248 | 2 | 1.0 |
+| Freeing garbage, of which there was little yet | 961 | 17 | 0 | 0.05 |
+| The witness's work in a tick | 963 | 1,189 | 336 | 16 |
+
+So checkpoints no longer read the disk or run long under this load. The witness does: it answered 36,500 doubts at 27 µs each, and made 20,500 scans of the index for them.
