@@ -33,6 +33,8 @@ const (
 	densePage = 9
 	// Files that are more than half garbage may together hold one byte of it for so many live ones.
 	tolerance = 8
+	// mostMapped is how many of the emptiest files, and of the newest, a census maps.
+	mostMapped = 256
 )
 
 var errStopped = errors.New("the disk is being closed")
@@ -46,8 +48,9 @@ type collector struct {
 	due       bool // rows have been deleted since the last census
 	eager     bool
 	notBefore time.Time
-	next      address // where the next survivors go; 0 for a new file
-	copies    []byte  // of survivors, which the step will write
+	next      address  // where the next survivors go; 0 for a new file
+	copies    []byte   // of survivors, which the step will write
+	emptiest  []uint32 // at the last census
 	scrubber  scrubber
 	retired   []retirement
 }
@@ -74,20 +77,25 @@ func (c *collector) collect() error {
 	// The log's files from here on can still gain rows that the census misses.
 	indexed := d.indexed.file()
 	c.due = false
-	holdings, err := c.census()
+	sizes := d.files.sizes()
+	isScrubbing := c.scrubber.due()
+	scrubbed := c.scrubber.pick(slices.Sorted(maps.Keys(sizes)))
+	holdings, err := c.census(c.worthMapping(sizes, scrubbed))
 	if err != nil {
 		return err
 	}
 	c.notBefore = time.Now().Add(max(collectEvery/2+rand.N(collectEvery), censusShare*time.Since(start)))
 
-	sizes := d.files.sizes()
+	sizes = d.files.sizes()
 	for number := range holdings {
 		if sizes[number] == 0 {
 			return Damage("%s is missing or empty", fileName(number))
 		}
 	}
-	if err := c.scrub(holdings, sizes); err != nil {
-		return err
+	if isScrubbing {
+		if err := c.scrub(scrubbed, holdings, sizes); err != nil {
+			return err
+		}
 	}
 	for _, r := range c.retired {
 		for _, number := range r.files {
@@ -96,7 +104,10 @@ func (c *collector) collect() error {
 	}
 	maps.DeleteFunc(sizes, func(number uint32, _ int64) bool { return isLog(number) && number >= indexed })
 	victims, more := chooseVictims(holdings, sizes, roundFiles*d.files.full)
-	if more {
+	c.emptiest = emptiest(holdings, sizes)
+	chosen := len(victims)
+	victims = slices.DeleteFunc(victims, func(number uint32) bool { return holdings[number].live > 0 && holdings[number].spans == nil })
+	if more || len(victims) < chosen { // the next census maps those that this one did not
 		c.due, c.notBefore = true, time.Time{}
 	}
 	if len(victims) == 0 {
@@ -121,6 +132,29 @@ func (c *collector) collect() error {
 	return c.removeRetired()
 }
 
+// worthMapping returns the files whose spans a census notes: those to be scrubbed, and the likely victims, which are
+// the emptiest at the last census, and the newest. For all files, spans would take some kilobytes each.
+func (c *collector) worthMapping(sizes map[uint32]int64, scrubbed []uint32) map[uint32]bool {
+	all := slices.Sorted(maps.Keys(sizes))
+	worth := map[uint32]bool{}
+	for _, number := range slices.Concat(scrubbed, c.emptiest, all[max(0, len(all)-mostMapped):]) {
+		worth[number] = true
+	}
+	return worth
+}
+
+// emptiest returns up to mostMapped files that hold something.
+func emptiest(holdings map[uint32]holding, sizes map[uint32]int64) []uint32 {
+	files := slices.DeleteFunc(emptiestFirst(holdings, sizes), func(number uint32) bool { return holdings[number].live == 0 })
+	return slices.Clone(files[:min(len(files), mostMapped)])
+}
+
+func emptiestFirst(holdings map[uint32]holding, sizes map[uint32]int64) []uint32 {
+	return slices.SortedFunc(maps.Keys(sizes), func(a, b uint32) int {
+		return cmp.Or(cmp.Compare(holdings[a].live*max(sizes[b], 1), holdings[b].live*max(sizes[a], 1)), cmp.Compare(a, b))
+	})
+}
+
 // chooseVictims returns which of some files to free, copying about maxCopied bytes at most, and whether
 // that limit has left any out.
 //
@@ -133,14 +167,11 @@ func chooseVictims(holdings map[uint32]holding, sizes map[uint32]int64, maxCopie
 		live += h.live
 	}
 	var candidates []uint32
-	for number, size := range sizes {
-		if held := holdings[number].live; 2*held <= size {
+	for _, number := range emptiestFirst(holdings, sizes) {
+		if held, size := holdings[number].live, sizes[number]; 2*held <= size {
 			candidates, garbage = append(candidates, number), garbage+size-held
 		}
 	}
-	slices.SortFunc(candidates, func(a, b uint32) int {
-		return cmp.Or(cmp.Compare(holdings[a].live*max(sizes[b], 1), holdings[b].live*max(sizes[a], 1)), cmp.Compare(a, b))
-	})
 	for _, number := range candidates {
 		held := holdings[number].live
 		if held > 0 && garbage <= live/tolerance {
@@ -167,7 +198,7 @@ func (c *collector) removeRetired() error {
 // A holding is what is live in a file.
 type holding struct {
 	live  int64  // bytes
-	spans []span // that take in every page that names the file, ascending
+	spans []span // that take in every page that names the file, ascending; nil if the file was not mapped
 }
 
 // A span is the pages from one name to another.
@@ -175,7 +206,7 @@ type span struct{ first, last BulkKey }
 
 // census returns each file's holding. On the way it rewrites the pages that would be
 // a fifth smaller as one chunk.
-func (c *collector) census() (map[uint32]holding, error) {
+func (c *collector) census(isMapped map[uint32]bool) (map[uint32]holding, error) {
 	var all []span
 	for _, kind := range slices.Sorted(slices.Values(bulkKinds[:])) {
 		all = append(all, span{BulkKey{uint64(kind) << 32, 0}, BulkKey{uint64(kind)<<32 | math.MaxUint32, math.MaxUint64}})
@@ -192,7 +223,7 @@ func (c *collector) census() (map[uint32]holding, error) {
 			}
 			if n := len(h.spans); n > 0 && h.spans[n-1].last.series == page.series {
 				h.spans[n-1].last = page
-			} else {
+			} else if isMapped[number] {
 				h.spans = append(h.spans, span{page, page})
 			}
 			holdings[number] = h
@@ -273,18 +304,23 @@ func (c *collector) walk(spans []span, visit pageVisit, prepare func() error) (e
 		if err := c.d.commitIndex(b); err != nil {
 			return err
 		}
-		if err := c.d.catchUp(); err != nil {
+		if err := c.yield(); err != nil {
 			return err
-		}
-		select {
-		case <-c.d.stopped:
-			return errStopped
-		case <-c.d.failed:
-			return errStopped
-		default:
 		}
 	}
 	return nil
+}
+
+// yield gives layers their turn between two steps.
+func (c *collector) yield() error {
+	select {
+	case <-c.d.stopped:
+		return errStopped
+	case <-c.d.failed:
+		return errStopped
+	default:
+		return c.d.catchUp()
+	}
 }
 
 // step returns what is left of the spans.

@@ -39,6 +39,9 @@ type Disk interface {
 	// of commit, from any goroutine. After an error from either, the server must
 	// stop. With nothing pending there is no I/O.
 	Commit() (synced func() error, err error)
+	// Tend must be called at least every few seconds, so that a disk without commits frees its garbage too.
+	// It returns any failure that was met in the background, after which the server must stop.
+	Tend() error
 	// View returns all that is committed so far, synced or not.
 	View() View
 	// Older is a View that costs next to nothing, but may lack the writes from any moment after the last call of View.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -25,6 +26,8 @@ const (
 	writeBuffer = 4 << 20
 	// maxLayers is how many layers may wait for the index before syncs wait too.
 	maxLayers = 8
+	// maintainEvery is how often the maintainer looks for work that has fallen due with no write.
+	maintainEvery = time.Second
 )
 
 func (d *fileDisk) indexOptions(o Options) *pebble.Options {
@@ -57,7 +60,7 @@ func (d *fileDisk) indexOptions(o Options) *pebble.Options {
 	p.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	p.TargetFileSizes[0] = 8 << 20 // deeper levels follow level 0
 	p.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	p.Experimental.FileCacheShards = 2 // each costs a goroutine, and there are few readers
+	p.FileCache = pebble.NewFileCache(2, mostOpen()) // each shard costs a goroutine, and there are few readers
 	return p
 }
 
@@ -65,15 +68,18 @@ func (d *fileDisk) indexOptions(o Options) *pebble.Options {
 // fails or is closed.
 func (d *fileDisk) maintain() {
 	defer close(d.maintained)
+	tick := time.NewTicker(maintainEvery)
+	defer tick.Stop()
 	var err error
 	for err == nil {
 		select {
 		case <-d.wake:
-			if err = d.catchUp(); err == nil {
-				err = d.collector.run()
-			}
+		case <-tick.C:
 		case <-d.stopped:
 			return
+		}
+		if err = d.catchUp(); err == nil {
+			err = d.collector.run()
 		}
 	}
 	if !errors.Is(err, errStopped) {

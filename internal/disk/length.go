@@ -35,7 +35,7 @@ func encodeLength(s salt, end address) []byte {
 
 // noteLength is called when a file of the log has been synced.
 func (d *fileDisk) noteLength(number uint32) (err error) {
-	l, end := &d.length, startOf(number)+address(d.files.get(number).size)
+	l, end := &d.length, startOf(number)+address(d.files.log.size)
 	if l.file == nil {
 		if l.file, err = d.files.fs.OpenReadWrite(d.files.fs.PathJoin(d.files.dir, lengthFile), vfs.WriteCategoryUnspecified); err != nil {
 			return err

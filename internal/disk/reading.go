@@ -94,7 +94,7 @@ func (r *reading) Get(key []byte) (value []byte, err error) {
 		}
 		return value, r.d.cannotRead(err)
 	}
-	if value, touched := r.findRow(key); touched || bytes.Equal(key, markKey) {
+	if value, touched := r.findRow(key); touched || bytes.HasPrefix(key, markKey[:1]) {
 		return bytes.Clone(value), nil
 	}
 	err = r.fromIndex(key, func(stored []byte) error {
@@ -338,7 +338,9 @@ func (r *reading) getAll(keys []BulkKey, each func(i int, value []byte) bool) (e
 
 func (r *reading) prefetch(list []extent) {
 	for _, e := range list {
-		r.d.files.prefetch(e.at, int64(e.size)+checksumSize)
+		if e.at != 0 {
+			r.d.files.prefetch(e.at, int64(e.size)+checksumSize)
+		}
 	}
 }
 

@@ -9,12 +9,13 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // recover replays the batches that the index lacks. It never adds to an old
 // file: the log goes on in a new one, whose first batch says where the old ended.
 func (d *fileDisk) recover(logger *slog.Logger) error {
-	if err := d.files.openAll(); err != nil {
+	if err := d.files.list(); err != nil {
 		return err
 	}
 	sizes := d.files.sizes()
@@ -40,7 +41,7 @@ func (d *fileDisk) recover(logger *slog.Logger) error {
 		if !isLog(number) || number < from.file() {
 			continue
 		}
-		if err := d.files.get(number).SyncData(); err != nil {
+		if err := d.files.amend(number, vfs.File.SyncData); err != nil {
 			return CannotWrite("the log", err)
 		}
 		at := max(from, startOf(number))
@@ -61,7 +62,7 @@ func (d *fileDisk) recover(logger *slog.Logger) error {
 	}
 	// After a failed sync, Linux goes on showing bytes that it will never write.
 	if last != nil {
-		if err := writeAndSync(d.files.get(last.at.file()), last.at, last.bytes); err != nil {
+		if err := d.files.amend(last.at.file(), func(f vfs.File) error { return writeAndSync(f, last.at, last.bytes) }); err != nil {
 			return CannotWrite("the log", err)
 		}
 	}
@@ -70,7 +71,7 @@ func (d *fileDisk) recover(logger *slog.Logger) error {
 	}
 	d.next = d.files.unused(true)
 	d.freeze()
-	return nil
+	return d.cannotRead(d.collector.scrubber.resume(&reading{index: d.index}))
 }
 
 // readMark returns the last write that the index has seen. On a new disk it makes the mark.

@@ -1,52 +1,116 @@
 package disk
 
 import (
-	"maps"
-	"math/rand/v2"
+	"bytes"
+	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// Most values are seldom read. If they rotted unseen on two servers, the third
-// would be the last to have them. So the collector checks what is live in one file
-// every so often: a little over 0.2 MB/s, or 130 GB in a week.
-const scrubEvery = 5 * time.Minute
+// Most values are seldom read. If they rotted unseen on two servers, the third would be the last to have them.
+// So every scrubEvery the collector checks what is live in some files, and some of the index.
+// It takes as much as gets it through all in scrubTurns, which is a week, and at least one file.
+const (
+	scrubEvery = 5 * time.Minute
+	scrubTurns = int(7 * 24 * time.Hour / scrubEvery)
+	// leastScrubbed is how many bytes of the index a turn checks at least.
+	leastScrubbed = 1 << 20
+)
+
+// scrubKey holds how far the scrubber has got, so that restarts neglect nothing: file[4], and then the index's next key.
+var scrubKey = []byte{0xff, 0xff, 's'}
 
 type scrubber struct {
 	every time.Duration
+	turns int
 	at    time.Time
 	last  uint32 // the file that was checked last, or 0
+	next  []byte // the index's first key that is yet to be checked
 }
 
 func (s *scrubber) due() bool { return !time.Now().Before(s.at) }
 
-// pick returns the next of the files, which ascend. It starts anywhere, so that
-// frequent restarts neglect none.
-func (s *scrubber) pick(files []uint32) uint32 {
-	i, _ := slices.BinarySearch(files, s.last+1)
-	if s.last == 0 {
-		i = rand.IntN(len(files))
-	}
-	s.last = files[i%len(files)]
-	return s.last
+// resume reads how far the last process got.
+func (s *scrubber) resume(r *reading) error {
+	return r.fromIndex(scrubKey, func(stored []byte) error {
+		if len(stored) >= 4 {
+			s.last, s.next = binary.BigEndian.Uint32(stored), bytes.Clone(stored[4:])
+		}
+		return nil
+	})
 }
 
-// scrub reads the live rows of a file, if one is due. Damage stops the disk.
-func (c *collector) scrub(holdings map[uint32]holding, sizes map[uint32]int64) error {
-	s := &c.scrubber
+// pick returns the files of this turn, out of all, which ascend. It returns none if no turn is due.
+func (s *scrubber) pick(files []uint32) []uint32 {
 	if !s.due() {
 		return nil
 	}
-	if s.at = time.Now().Add(s.every); len(holdings) == 0 {
-		return nil
+	i, _ := slices.BinarySearch(files, s.last+1)
+	return slices.Concat(files[i:], files[:i])[:(len(files)+s.turns-1)/s.turns]
+}
+
+// scrub takes a turn. Damage stops the disk.
+func (c *collector) scrub(files []uint32, holdings map[uint32]holding, sizes map[uint32]int64) error {
+	s := &c.scrubber
+	s.at = time.Now().Add(s.every)
+	for _, number := range files {
+		if err := c.scrubFile(number, holdings[number], sizes[number]); err != nil {
+			return err
+		}
+		s.last = number
 	}
-	number := s.pick(slices.Sorted(maps.Keys(holdings)))
-	h, r := holdings[number], reading{d: c.d}
-	c.warm(number, h, sizes[number])
+	if err := c.scrubIndex(); err != nil {
+		return err
+	}
+	b := c.d.index.NewBatch()
+	_ = b.Set(scrubKey, append(binary.BigEndian.AppendUint32(nil, s.last), s.next...), nil) // only an indexed batch fails
+	return c.d.commitIndex(b)
+}
+
+func (c *collector) scrubFile(number uint32, h holding, size int64) error {
+	r := reading{d: c.d}
+	c.warm(number, h, size)
 	return c.walk(slices.Clone(h.spans), func(_ *pebble.Batch, name []byte, list []extent, _ int) (bool, error) {
 		list = slices.DeleteFunc(list, func(e extent) bool { return e.at.file() != number })
 		return r.loadAll(parseBulk(name), list, func(BulkKey, []byte) bool { return true })
 	}, nothingToSync)
+}
+
+// scrubIndex reads this turn's share of the index's rows, whose blocks Pebble then checks.
+// Rows are counted with their whole keys, of which tables store less, so the share allows for that.
+func (c *collector) scrubIndex() error {
+	const packing = 4
+	s := &c.scrubber
+	share := max(leastScrubbed, packing*int(c.d.index.Metrics().DiskSpaceUsage())/s.turns)
+	for ; share > 0; share -= leastScrubbed {
+		if err := c.scrubRows(); err != nil || s.next == nil {
+			return c.d.cannotRead(err)
+		}
+		if err := c.yield(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scrubRows reads about leastScrubbed bytes of the index, or to its end.
+func (c *collector) scrubRows() error {
+	s := &c.scrubber
+	it, err := c.d.index.NewIter(&pebble.IterOptions{LowerBound: s.next})
+	if err != nil {
+		return err
+	}
+	it.First()
+	for read := 0; it.Valid() && read < leastScrubbed && err == nil; it.Next() {
+		var value []byte
+		value, err = it.ValueAndErr()
+		read += len(it.Key()) + len(value)
+	}
+	if s.next = nil; it.Valid() {
+		s.next = bytes.Clone(it.Key())
+	}
+	return cmp.Or(err, it.Close())
 }

@@ -4,14 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Nobody reads the values, and only a live one's damage matters.
+// Nobody reads the values, and only a live one's damage matters. A pass takes so many turns, though there are ten times as many files.
 func TestScrubFindsRotInAnyFile(t *testing.T) {
-	const values, dead = 200, 7
+	const values, dead, turns = 200, 7, 5
 	value := func(i uint64) []byte { return bytes.Repeat(numbered([]byte("value"), i), 40) }
 	fs := vfs.NewCrashableMem()
 	d := got(Open(testDir, tiny(fs)))
@@ -34,12 +33,9 @@ func TestScrubFindsRotInAnyFile(t *testing.T) {
 				return file
 			})
 		}
-		d := got(Open(testDir, tiny(harmed))).(*fileDisk)
-		close(d.stopped) // the test does the maintainer's work
-		<-d.maintained
-		d.stopped, d.collector.scrubber = make(chan struct{}), scrubber{every: -time.Second}
+		d := openScrubbing(harmed, turns)
 		var err error
-		for i := 0; i < len(files) && err == nil; i++ {
+		for i := 0; i < turns && err == nil; i++ {
 			err = d.collector.run()
 		}
 		if (rotten == dead) != (err == nil) || err != nil && !errors.Is(err, ErrDamaged) {
