@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/export"
@@ -24,31 +27,52 @@ import (
 type spool struct {
 	*Gateway
 	origin export.Origin
-	file   *os.File
-	ends   []int64 // of the batches in the file, after a first 0
+	file   tempFile // each batch follows its length[4]
+	size   int64    // of the file
 
 	open  []byte // the items of the next batch
 	items int
 
-	seen            map[[16]byte]struct{} // the beginnings of the keys' hashes
-	lowest, highest string                // of the keys
-	newest          uint64                // the highest revision in their histories
-	takenAt         uint64                // the revision of a signed export
-	hasIndices      bool                  // its revisions are of the second design, and say nothing of order across shards
+	seen            keySet
+	lowest, highest string // of the keys
+	newest          uint64 // the highest revision in their histories
+	takenAt         uint64 // the revision of a signed export
+	hasIndices      bool   // its revisions are of the second design, and say nothing of order across shards
+}
+
+// A tempFile goes when it is closed.
+type tempFile struct{ *os.File }
+
+func newTempFile() (tempFile, error) {
+	file, err := os.CreateTemp("", "ledgerwatch-import-")
+	if err != nil {
+		return tempFile{}, fmt.Errorf("%w; set TMPDIR to a folder with room for the records", err)
+	}
+	_ = os.Remove(file.Name()) // so that a kill leaves no records behind; Windows allows it only after Close
+	return tempFile{file}, nil
+}
+
+func (f tempFile) close() {
+	_ = f.Close() // nothing in it is needed any more
+	_ = os.Remove(f.Name())
 }
 
 func (g *Gateway) newSpool() (*spool, error) {
-	file, err := os.CreateTemp("", "ledgerwatch-import-")
+	file, err := newTempFile()
 	if err != nil {
-		return nil, fmt.Errorf("%w; set TMPDIR to a folder with room for the records", err)
+		return nil, err
 	}
-	_ = os.Remove(file.Name()) // so that a kill leaves no records behind; Windows allows it only after Close
-	return &spool{Gateway: g, file: file, ends: []int64{0}, seen: map[[16]byte]struct{}{}}, nil
+	hashes, err := newTempFile()
+	if err != nil {
+		file.close()
+		return nil, err
+	}
+	return &spool{Gateway: g, file: file, seen: keySet{file: hashes, runKeys: runKeys, recent: map[keyHash]int64{}}}, nil
 }
 
 func (s *spool) close() {
-	_ = s.file.Close() // nothing in it is needed any more
-	_ = os.Remove(s.file.Name())
+	s.file.close()
+	s.seen.file.close()
 }
 
 // take adds what a line asks for, unless the gateway may not do that.
@@ -76,12 +100,18 @@ func (s *spool) take(l *line) error {
 	if !l.hasValue() && !l.Deleted {
 		return nil
 	}
-	hash := wire.Sum(key)
-	if _, isRepeated := s.seen[[16]byte(hash[:])]; isRepeated {
-		return fmt.Errorf("the key %q comes twice", key)
+	return s.addRecord(gateway.Item{Key: key, Value: l.value(), Deleted: l.Deleted})
+}
+
+func comesTwice(key []byte) error { return fmt.Errorf("the key %q comes twice", key) }
+
+func (s *spool) addRecord(t gateway.Item) error {
+	if isRepeated, err := s.seen.add(t.Key, s.size); isRepeated {
+		return comesTwice(t.Key)
+	} else if err != nil {
+		return err
 	}
-	s.seen[[16]byte(hash[:])] = struct{}{}
-	return s.add(gateway.Item{Key: key, Value: l.value(), Deleted: l.Deleted})
+	return s.add(t)
 }
 
 func (s *spool) takePast(key []byte, p *Past) error {
@@ -111,22 +141,64 @@ func (s *spool) add(t gateway.Item) error {
 }
 
 func (s *spool) endBatch() error {
-	n, err := s.file.Write(append(wire.AppendCount(nil, s.items), s.open...))
-	s.ends, s.open, s.items = append(s.ends, s.ends[len(s.ends)-1]+int64(n)), s.open[:0], 0
+	batch := append(wire.AppendCount(make([]byte, lengthSize), s.items), s.open...)
+	binary.BigEndian.PutUint32(batch, uint32(len(batch)-lengthSize))
+	n, err := s.file.Write(batch)
+	s.size, s.open, s.items = s.size+int64(n), s.open[:0], 0
 	return err
+}
+
+// finish ends the last batch, and looks for a key whose two lines were far apart.
+func (s *spool) finish() error {
+	if err := s.endBatch(); err != nil {
+		return err
+	}
+	twice, err := s.seen.repeated()
+	if twice == nil {
+		return err
+	}
+	batch, err := s.batchAt(twice.place())
+	if err != nil {
+		return err
+	}
+	items, err := gateway.ParseItems(batch)
+	if i := slices.IndexFunc(items, func(t gateway.Item) bool { return hashOf(t.Key) == twice.hash() }); i >= 0 {
+		return comesTwice(items[i].Key)
+	}
+	return errors.Join(errors.New("a temporary file is damaged"), err)
+}
+
+const lengthSize = 4
+
+func (s *spool) batchAt(place int64) ([]byte, error) {
+	var length [lengthSize]byte
+	if _, err := s.file.ReadAt(length[:], place); err != nil {
+		return nil, err
+	}
+	batch := make([]byte, binary.BigEndian.Uint32(length[:]))
+	_, err := s.file.ReadAt(batch, place+lengthSize)
+	return batch, err
+}
+
+// eachBatch does something with all the batches, some at a time, until that fails.
+func (s *spool) eachBatch(ctx context.Context, do func(context.Context, []byte) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(s.Parallel)
+	for place := int64(0); place < s.size; {
+		batch, err := s.batchAt(place)
+		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
+		place += int64(lengthSize + len(batch))
+		group.Go(func() error { return do(ctx, batch) })
+	}
+	return group.Wait()
 }
 
 // send sends every batch, and counts what became of the keys.
 func (s *spool) send(ctx context.Context, while *bookmark, done *Imported) error {
 	var counting sync.Mutex
-	return each(ctx, len(s.ends)-1, s.Parallel, func(ctx context.Context, i int) error {
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		batch := make([]byte, s.ends[i+1]-s.ends[i])
-		if _, err := s.file.ReadAt(batch, s.ends[i]); err != nil {
-			return err
-		}
+	return s.eachBatch(ctx, func(ctx context.Context, batch []byte) error {
 		items, fates, err := s.load(ctx, batch, while)
 		counting.Lock()
 		defer counting.Unlock()
