@@ -149,6 +149,7 @@ But two signatures of three are not final, and the patches for that never conver
 **Checking and measuring**
 
 - [bug-h3401-a-slanderer-holds-up-a-drain.md](bug-h3401-a-slanderer-holds-up-a-drain.md): open; a rogue at home keeps a draining server seated.
+- [changed-fault-tests.md](changed-fault-tests.md): which fault tests became weaker with rules 5, and what was put back.
 - [bug-h3403-feigned-deafness-has-no-remedy.md](bug-h3403-feigned-deafness-has-no-remedy.md): status advised only mending a sound network.
 - [bug-l3600-a-bound-on-a-leapt-version.md](bug-l3600-a-bound-on-a-leapt-version.md): a guard with a large bound overwrote a put after two restores.
 - [bug-h3604-a-hold-refuses-a-whole-series.md](bug-h3604-a-hold-refuses-a-whole-series.md): open; overlapping imports can need a new export after a restore.

@@ -1,6 +1,7 @@
 package reference_test
 
 import (
+	"fmt"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
@@ -13,20 +14,35 @@ import (
 // L2445. The `recover` is dated before the payment, and its era opens soon after the deadline, or long after.
 func TestARecoverThatIsDatedEarlyTearsNoPayment(t *testing.T) {
 	for _, later := range []reference.Time{5 * second, hour} {
-		b := bankUnder(t, charter.FourthRules)
-		drafted := b.Now
-		b.Now += 10 * second
-		payment, votes := b.guardedPayment()
-		outcome := b.Ask(payment, 1, votes...)
-		b.Now += later
-		b.Shards[2] = evidencetest.NewUnion(founded).Shards[2]
-		b.Amend(chartertest.Amended(b.Charter, recovery(2, drafted)))
-		b.Shards[2].Era = b.Charter.Version()
-		b.Ask(payment, 0, b.Ask(payment, 2).Receipt())
-		b.Ask(payment, 0, outcome.Receipt())
-		b.expectData(payee, "110")
-		b.expectData(payer, "90")
+		underRulesWithDoubt(t, func(b bank) {
+			drafted := b.Now
+			b.Now += 10 * second
+			payment, votes := b.guardedPaymentDecidedAt(elsewhere)
+			outcome := b.commitAtThePayee(payment, votes)
+			b.Now += later
+			b.Shards[2] = evidencetest.NewUnion(founded).Shards[2]
+			b.Amend(chartertest.Amended(b.Charter, recovery(2, drafted)))
+			b.Shards[2].Era = b.Charter.Version()
+			b.Ask(payment, 0, b.Ask(payment, 2).Receipt())
+			b.Ask(payment, 0, outcome.Receipt())
+			b.expectData(payee, "110")
+			b.expectData(payer, "90")
+		})
 	}
+}
+
+func underRulesWithDoubt(t *testing.T, test func(bank)) {
+	for rules := charter.FourthRules; rules <= reference.NewestRules; rules++ {
+		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) { test(bankUnder(t, rules)) })
+	}
+}
+
+// commitAtThePayee has shard 1 commit, by the votes or by the outcome of shard 2, if that decides.
+func (b bank) commitAtThePayee(payment *reference.Txn, votes []reference.Receipt) evidencetest.Voted {
+	if payment.HasDecider() {
+		votes = []reference.Receipt{b.Ask(payment, 2, votes...).Receipt()}
+	}
+	return b.Ask(payment, 1, votes...)
 }
 
 // L2004. Shards 2 and 3 are both recovered. Shard 1 hears only of the second, and is then brought the lost commit of the first.

@@ -67,8 +67,11 @@ func TestARecoveredShardDoesNotAbortWhatAnotherHasCommitted(t *testing.T) {
 
 // L2004. The payer's shard aborts on the word of the payee's, which must then stand by it.
 func TestAShardInDoubtDoesNotCommitByWhatWasLost(t *testing.T) {
-	b := bankUnder(t, charter.FourthRules)
-	payment, votes := b.guardedPayment()
+	underRulesWithDoubt(t, bank.abortBesideALostCommit)
+}
+
+func (b bank) abortBesideALostCommit() {
+	payment, votes := b.guardedPaymentDecidedAt(elsewhere)
 	lostOutcome := b.Ask(payment, 2, votes...).Receipt()
 	b.recoverEmpty(2)
 	lost := b.Ask(payment, 2).Receipt()
@@ -182,13 +185,14 @@ func TestWhatABlindClientMayAddDoesNotDependOnTheBalance(t *testing.T) {
 
 // H2300. The payee's shard never begins the era that was signed for it.
 func TestAShardInDoubtBelievesOneWhoseRecoverWasNotUsed(t *testing.T) {
-	b := bankUnder(t, charter.FourthRules)
-	payment, votes := b.guardedPayment()
-	b.Ask(payment, 1, votes...)
-	b.recoverEmpty(2)
-	b.Amend(chartertest.Amended(b.Charter, recovery(1, b.Now)))
-	b.expect(b.Ask(payment, 0, b.Ask(payment, 2).Receipt()), "prepared late")
-	b.expect(b.Ask(payment, 0, b.Ask(payment, 1).Receipt()), "committed")
+	underRulesWithDoubt(t, func(b bank) {
+		payment, votes := b.guardedPaymentDecidedAt(elsewhere)
+		b.commitAtThePayee(payment, votes)
+		b.recoverEmpty(2)
+		b.Amend(chartertest.Amended(b.Charter, recovery(1, b.Now)))
+		b.expect(b.Ask(payment, 0, b.Ask(payment, 2).Receipt()), "prepared late")
+		b.expect(b.Ask(payment, 0, b.Ask(payment, 1).Receipt()), "committed")
+	})
 }
 
 // H3541. Each wide transaction has freed all its keys but the account, where it waits behind one that has stalled.

@@ -139,3 +139,19 @@ func TestAnIdempotencyKeyTakesNoRoomFromCompares(t *testing.T) {
 		t.Error("a transaction within the limits gives:", err)
 	}
 }
+
+// W3426. Both c1 and c5 are the first firm's.
+func TestAClientWithoutRightsDeniesNoWriteOfItsFirm(t *testing.T) {
+	t.Parallel()
+	u, _ := serving(t, 4, func(d *charter.Draft) {
+		d.Access = []charter.Rule{{Prefix: "desk", Read: []string{charter.Everyone}, Write: []string{"c1"}}}
+	})
+	txn := client.Txn{Then: []client.Action{{Kind: client.Put, Key: []byte("desk")}}, IdempotencyKey: "once"}
+	first := must(u.Client("c1").Txn(labtest.Context(t), txn))
+	if again, err := u.Client("c5").Txn(labtest.Context(t), txn); err != nil || again.Revision != first.Revision {
+		t.Errorf("its own firm hears %+v, %v", again, err)
+	}
+	if _, err := u.Client("c2").Txn(labtest.Context(t), txn); !errors.Is(err, client.ErrDenied) {
+		t.Error("another firm hears", err)
+	}
+}

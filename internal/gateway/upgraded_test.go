@@ -2,7 +2,9 @@ package gateway_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	etcd "go.etcd.io/etcd/client/v3"
 
@@ -10,6 +12,7 @@ import (
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -25,6 +28,11 @@ func upgraded(t *testing.T) (union, door) {
 
 // sendChain makes the two tries of a transaction that compares one value, which holds. Gateways since 13fd760d first claimed its lowest key.
 func sendChain(t *testing.T, c *client.Client, txn client.Txn, name string, claimed []byte) uint64 {
+	return must(c.Txn(labtest.Context(t), beginChain(t, c, txn, name, claimed))).Revision
+}
+
+// beginChain makes only the first of those tries, and returns the second.
+func beginChain(t *testing.T, c *client.Client, txn client.Txn, name string, claimed []byte) client.Txn {
 	day, terms := txn.If[0].Key, wire.Sum(txn.Terms())
 	never := []client.Compare{{Key: day, Relation: client.Less}}
 	if claimed != nil {
@@ -38,7 +46,28 @@ func sendChain(t *testing.T, c *client.Client, txn client.Txn, name string, clai
 	read := must(c.Txn(labtest.Context(t), try))
 	try.If, try.Then = []client.Compare{{Key: day, Number: int64(read.Effects[0].Revision)}}, txn.Then
 	try.IdempotencyKey = fmt.Sprint(wire.Sum([]byte(name)), "\n", 1)
-	return must(c.Txn(labtest.Context(t), try)).Revision
+	return try
+}
+
+// W2209. The old gateway has died between its tries.
+func TestAChainThatWasLeftGoesOnOnceAndNotLongAfter(t *testing.T) {
+	t.Parallel()
+	u, d := upgraded(t)
+	d.openTheDay()
+	for _, name := range []string{"prompt", "late"} {
+		beginChain(t, u.Client("c5"), guarded, name, []byte("acct/a"))
+	}
+	paid := d.txn("then", guardedPayment, gateway.IdempotencyHeader, "prompt")
+	later := time.Now().Add(2 * time.Hour)
+	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "start", Term: later.UTC().Format(time.RFC3339)})
+	eventually(t, "two hours have passed", func() bool { return d.put("other", "v") > uint64(reference.TimeOf(later.Add(-time.Minute))) })
+	for range 2 {
+		if got := d.want(503, "POST", gateway.TxnPath, guardedPayment, gateway.IdempotencyHeader, "late"); !strings.Contains(got.body, "left unfinished") {
+			t.Error(got.body)
+		}
+		d.repeats(paid.Revision, guardedPayment, "prompt")
+	}
+	d.holds("acct/a", "99")
 }
 
 // L2500.

@@ -195,23 +195,31 @@ func startedTwice(t *trial) {
 // timeLapsesWithin is the two seconds for which the councillors' last word on the time counts, and one to spare.
 const timeLapsesWithin = 3 * time.Second
 
-// councillorFaults kills the whole council, without which gets go on and writes stop, and then crashes councillors while they decide.
+// councillorFaults kills one councillor of five, which no call may notice, and then the whole council, without which gets go on
+// and writes stop. Last it crashes councillors while they decide.
 func councillorFaults(t *trial) {
 	council := t.councillors()
 	since := t.now()
-	t.do("kill", council...)
+	t.do("kill", council[0])
+	t.pass(5)
+	t.noneFails(servesAgain, since, callTimeout)
+	since = t.now()
+	t.do("kill", council[1:]...)
 	down := t.now()
 	t.pass(5)
 	until := t.now()
 	t.pass(callTimeout.Seconds() - 2)
+	var hasLateGet bool
 	for _, c := range t.during(since, t.now()) {
 		if c.Op == "get" && c.Start < until {
+			hasLateGet = hasLateGet || c.Start > down+timeLapsesWithin
 			t.rule(servesAgain, c.answered() && c.End-c.Start < timeLapsesWithin, "with no council: %v", c)
 		}
 		if c.writes() && c.Start > down+timeLapsesWithin {
 			t.rule(servesAgain, c.Outcome != wrote, "with no councillor to tell the time: %v", c)
 		}
 	}
+	t.rule(servesAgain, hasLateGet, "no get has ended that began once the time had lapsed")
 	t.mend()
 	t.expectService(servesAgain, "the whole council restarted")
 	for _, s := range t.shuffled() {

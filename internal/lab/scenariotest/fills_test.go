@@ -356,17 +356,26 @@ func TestAServerWithNoRoomBeginsNoCopy(t *testing.T) {
 }
 
 // H2050: the copy has a write that a `recover` has lost. It is shown as frozen, and waits to be salvaged.
-func TestACopyThatAwaitsDiscardingDoesNotGrow(t *testing.T) {
+func TestACopyThatAwaitsDiscardingDoesNotGrow(t *testing.T) { returnALostWrite(t, true) }
+
+// H2050, with no frame lost.
+func TestACopyThatIsSalvagedDoesNotGrow(t *testing.T) { returnALostWrite(t, false) }
+
+func returnALostWrite(t *testing.T, staysFrozen bool) {
 	play(t, sim.Setting{Retention: second}, func(s *scene) {
 		image := s.loseAWriteOf(c)
-		s.Wait(10 * second)
-		s.keepCopiesFrozen()
+		if s.Wait(10 * second); staysFrozen {
+			s.keepCopiesFrozen()
+		}
 		s.StartOn(c, image)
 		s.Wait(30 * second)
 		state, all := s.storedBytes(c, 's', 't'), s.storedBytes(c, 'b', 'z')
 		s.Wait(120 * second)
 		if now := s.storedBytes(c, 's', 't'); now > 2*state {
 			s.Errorf("in two idle minutes the copy's one row of state has grown from %d to %d bytes, and all its rows from %d to %d", state, now, all, s.storedBytes(c, 'b', 'z'))
+		}
+		if files := len(s.listedFiles(c)); slices.Contains(s.status().Shards[0].Frozen, c) != staysFrozen || !staysFrozen && files != 1 {
+			s.Errorf("it has %d salvage files, and the shard is %+v", files, s.status().Shards[0])
 		}
 	})
 }

@@ -30,7 +30,7 @@ func (s *scene) expectNothingLost(gone ...charter.ID) {
 		if round == 6 {
 			s.Fatalf("no advice makes the shard serve: %+v", s.status().Shards[0])
 		}
-		if changes := s.adviceWithin(time.Minute, gone...); changes != nil {
+		if changes := s.advice(gone...); changes != nil {
 			s.Log("signing round", round, "with", len(changes), "changes")
 			s.amend(changes...)
 			s.Wait(30 * second)
@@ -95,7 +95,6 @@ func TestARestoreIsAdvisedPromptlyAfterAStandInIsGone(t *testing.T) {
 	}, lateSeeds...)
 }
 
-// How soon the advice comes is judged by the test above.
 func TestALateStandInLosesNothingWhateverFailsNext(t *testing.T) {
 	begin := func(s *scene, away charter.ID, more func()) {
 		s.standInWrites(away, more)
@@ -105,7 +104,7 @@ func TestALateStandInLosesNothingWhateverFailsNext(t *testing.T) {
 				s.wipe(id)
 			}
 		}
-		s.certifyLate(s.adviceWithin(time.Minute, x)[:1], func(ids) { s.Start(x) })
+		s.certifyLate(s.advice(x)[:1], func(ids) { s.Start(x) })
 	}
 	for name, away := range map[string]charter.ID{"a": a, "b": b, "c": c} {
 		playLate(t, "away-"+name, func(s *scene) { begin(s, away, nil); s.expectNothingLost() })

@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 )
@@ -61,16 +62,32 @@ func (s *scene) expectFrozen(id charter.ID) {
 	}
 }
 
+// tellOnlyTheTime loses all else that passes between a server and the councillors. Without the time it would be unseated within two seconds.
+func tellOnlyTheTime(server charter.ID) sim.Tamper {
+	return func(from, to charter.ID, f frame.Frame) frame.Frame {
+		switch f.(type) {
+		case *frame.TimeAsk, *frame.Time:
+			return f
+		}
+		if from == server && slices.Contains(union.Councillors(), to) || to == server && slices.Contains(union.Councillors(), from) {
+			return nil
+		}
+		return f
+	}
+}
+
 func TestWhatAnOldDiskTakesToLoseAWrite(t *testing.T) {
 	const rogue, unseen, cut = "a rogue", "the disk going back unseen", "the third member out of reach"
 	takesAll(t, []string{rogue, unseen, cut}, func(s *scene, has func(string) bool) bool {
 		if has(unseen) { // otherwise it can go back unseen only by under a second
-			s.Cut(ids{b}, slices.Concat(servers[charter.Seats:], union.Councillors()))
+			s.Cut(ids{b}, servers[charter.Seats:])
+			s.Tamper(tellOnlyTheTime(b))
 		}
 		imageA, imageB := s.Image(a), s.Image(b)
 		s.put(alice, "k", "new")
 		s.Wait(2 * second)
 		s.Kill(b)
+		s.Tamper(nil)
 		if s.Heal(); has(cut) {
 			s.Isolate(c)
 		}
@@ -86,7 +103,6 @@ func TestWhatAnOldDiskTakesToLoseAWrite(t *testing.T) {
 			s.Fatalf("the client that has the receipt gets %v", err)
 		}
 		s.Heal()
-		s.forget(alice) // or she waits 10 s for the status that the cut has lost
 		s.expectFrozen(c)
 		return true
 	})

@@ -152,3 +152,19 @@ func TestASuccessorRewindsOnlyToAnEraThatHasServedAndStands(t *testing.T) {
 		s.expect(bob, "another", "given up")
 	}, 22, 23)
 }
+
+// L3521, with no frame lost. The newer copy is salvaged before a second restore can name it, so its file brings the writes back.
+func TestASuccessorTakesWhatItsPredecessorHasSalvaged(t *testing.T) {
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		older, newer := s.backUp(b), s.backUpAfter(5)
+		s.wipe(a, b, c)
+		s.StartOn(b, older)
+		s.recoverAsAdvised()
+		s.expectWhole()
+		s.StartOn(c, newer)
+		s.Wait(30 * second)
+		s.succeedWith(map[charter.ID]*disk.Memory{c: s.backUp(c)})
+		s.applySalvage()
+		s.expect(bob, "another", "given up")
+	})
+}

@@ -1,0 +1,34 @@
+# The fault tests that changed with rules 5
+
+> **Current.**
+
+## The problem
+
+Rules 5 replaced the union's time, the commit of transactions and the fate of late disks. Some 170 files of tests changed since 63a61d31, and 62 names went. A test may go only with its mechanism, and its replacement must be as strict. So every such change was read apart from the change to the product.
+
+## What had become weaker, and is put back
+
+| Test | What was lost | Now |
+|---|---|---|
+| `TestALateStandInLosesNothingWhateverFailsNext`, and its helper | Advice could take a minute, where 7 s is the rule. The cause (H3605) was the simulator's. | 7 s |
+| `TestWhatAnOldDiskTakesToLoseAWrite` | A client was restarted to hide the same fault. At 4 seeds of 20 the attack failed: a server that is cut off from the councillors now loses the time, and its seat within the 2 s that the script waits. So those seeds also showed nothing about the attack's parts. | No restart. The cut lets only the time through, and the attack needs all its parts at all 20 seeds. |
+| L2445, L2004 and H2300 in `reference` | They were pinned to rules 4, though shards still doubt under rules 5. | Both rules |
+| W3426; W2209's chain that was left | They went with rules 3, though the code stayed. | Played after an upgrade, or under rules 5 |
+| L3603, L3521, H2050 | They lose the holders' answers. That is sound, as their subject is a copy that stays frozen, but nothing played the usual way. | Each has a twin that loses no frame |
+| `councillors`, from outside | No call was judged with only a few councillors down, and no get had to be seen. | No call may fail without one of five, and gets must go on after the time has lapsed |
+
+## What demands less, because the design gives less
+
+- Writes stop without the council (promise 102).
+- No successor compares a bare `version` of a new key. `TestAGuardOnANewKeyNamesARevisionInEverySuccessor` has the same disks and calls as L3546's test, so the old answer could not stay beside that mend.
+- An era that begins beside a late stand-in serves without its writes until `salvage apply` (L3323).
+- A leap that two councillors have taken is followed (H3460).
+- A transaction that is prepared everywhere is aborted if its coordinator dies. One that is decided must still commit.
+
+The other changes follow their mechanisms, or are stricter. Tests of serving under rules 1 to 4 went with that code, and most now run under rules 5.
+
+## What no test reaches
+
+- `ErrFalselyShort` (W3470), which needs a shortfall that was judged under rules 3.
+- A chain whose first memo lapses before its last (W2209).
+- The simulator no longer switches rules amid a storm. Only stored unions and `TestLongUpgrade` cross the switch with faults.
