@@ -36,6 +36,15 @@ At the peak the median write rose by 1 ms, to 23.7, and a call writes 8% more by
 
 Those add up to about 2 of the 5 µs. We did not find the rest, which is within the spread of such runs.
 
+| Per cent of a core, idle, in `up --servers 8 --shards 66`; three runs of 5 s in turns | 63a61d31 | 535e46be6 |
+|---|---|---|
+| A councillor | 1.0, 0.9, 0.8 | 3.0, 2.7, 2.7 |
+| A server | 2.0, 1.6, 1.5 | 2.2, 1.8, 1.9 |
+| A gateway | 0.8, 0.8, 0.7 | 1.2, 1.0, 1.1 |
+
+Forgetting transactions was profiled once, with 32 shards, 20,000 accounts and 1,000 payments a second, from second 38. `forget` took 3.9% of the servers' time, choosing whom to ask for reports 1.3%, and taking reports 0.3%.
+What grows by the square of the shards is [the number of reports](bug-h1340-all-reports-at-once.md), since each pair that has met needs one. Only other rules can change that.
+
 ## What runs long
 
 Timers in four servers gave these, in 12 s of the peak. The first four rows are the thread's own time, and the last is by the wall clock.
