@@ -58,3 +58,13 @@ Timers in four servers gave these, in 12 s of the peak. The first four rows are 
 | The witness's work in a tick | 963 | 1,189 | 336 | 16 |
 
 So checkpoints no longer read the disk or run long under this load. The witness does: it answered 36,500 doubts at 27 µs each, and made 20,500 scans of the index for them.
+
+Busy shards are worse. These are single runs, and give how many of the spans took over 1 ms, and the longest.
+
+| Flags besides the peak's | Taking a checkpoint | Storing one | Claims in a batch | The witness in 960 ticks |
+|---|---|---|---|---|
+| `--rate 12000 --watchers 2` | none; 0.3 ms | none; 0.8 | 328 of 16,022; 3.2 | 118; 9.7 |
+| `--rate 5000 --hot-rate 15000` | none; 0.6 | 65 of 1,386; 2.5 | | 211; 23 |
+| `--shards 4 --retention 5s --history 5s` | 429 of 496; 3.2 | 439 of 495; 3.6 | | 951; 24 |
+
+In the last the witness used its whole fifth of the goroutine, as one stall of 10 ms in each tick. Freeing garbage there took over 1 ms in 106 ticks, and up to 4.9.
