@@ -31,6 +31,7 @@ Now a turn takes a 2,016th of the files and of the index, so a pass takes a week
 |---|---|---|
 | An import's set of keys | 76 bytes a key, or 300 GB for four billion | 262,144 keys in memory, sorted runs of 24 bytes a key in a temporary file, and a merge in 16 MiB |
 | An import's list of batches | 8 bytes a batch | Each batch has its length before it |
+| The verifier's `--records` and `--sum`, over a series of exports | Every key that had changed since the first | The files are merged, with one page of each in memory |
 | A census's map of which pages name each file | 32 bytes for each file and kind of row of each shard: up to 3 kB a file at 25 seats | Only for the 256 emptiest files, the 256 newest, and those to be scrubbed. Any other victim waits one census |
 
 A repeated key whose two lines are far apart is now named without its line. A Bloom filter would have grown with the keys too, and a temporary Pebble database writes each key several times.

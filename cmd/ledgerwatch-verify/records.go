@@ -2,15 +2,19 @@ package main
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math/big"
 	"slices"
 	"strconv"
 	"unicode/utf8"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/reference"
@@ -24,7 +28,7 @@ type series struct {
 }
 
 // eachRecord visits the records that existed at the last export's revision.
-// It reads the newest first, and remembers only the keys that have changed since the oldest.
+// All the files are in the order of shards and then of keys, so it merges them, and holds one page of each.
 func (s series) eachRecord(visit func(key []byte, row *export.Row) error) error {
 	if len(s.found) == 0 || s.found[0].Since != "" {
 		return errors.New("--records and --sum go only with a full export, and any that continue it")
@@ -33,26 +37,66 @@ func (s series) eachRecord(visit func(key []byte, row *export.Row) error) error 
 	if err != nil {
 		return err
 	}
-	isKnown := map[string]bool{}
-	for i, path := range slices.Backward(s.paths) {
-		_, err := readExport(c, path, func(*export.Reader) export.Visitor {
-			return func(key []byte, row *export.Row, _ *evidence.History) error {
-				if row == nil || isKnown[string(key)] {
-					return nil
-				} else if i > 0 {
-					isKnown[string(key)] = true
-				}
-				if row.Write.Op == reference.Delete || export.IsBookkeeping(key, row.Write.Size) {
-					return nil
-				}
-				return visit(key, row)
+	files := make([]*cursor, len(s.paths))
+	for i, path := range s.paths {
+		files[i] = openCursor(c, path)
+		defer files[i].stop()
+	}
+	slices.Reverse(files) // of equal rows, MinFunc then takes the newest
+	for {
+		for _, f := range files {
+			if f.err != nil {
+				return f.err
 			}
-		})
-		if err != nil {
-			return err
+		}
+		if files = slices.DeleteFunc(files, func(f *cursor) bool { return f.head.Row == nil }); len(files) == 0 {
+			return nil
+		}
+		least := slices.MinFunc(files, func(a, b *cursor) int { return a.head.compare(b.head) }).head
+		if w := &least.Write; w.Op != reference.Delete && !export.IsBookkeeping(w.Key, w.Size) {
+			if err := visit(w.Key, least.Row); err != nil {
+				return err
+			}
+		}
+		for _, f := range files {
+			if f.head.compare(least) == 0 {
+				f.head, _ = f.next()
+			}
 		}
 	}
-	return nil
+}
+
+type placedRow struct {
+	*export.Row
+	shard charter.Shard
+}
+
+func (a placedRow) compare(b placedRow) int {
+	return cmp.Or(cmp.Compare(a.shard, b.shard), bytes.Compare(a.Write.Key, b.Write.Key))
+}
+
+// A cursor goes through an export's rows. Its head has none at the end, or after an error.
+type cursor struct {
+	head placedRow
+	err  error
+	next func() (placedRow, bool)
+	stop func()
+}
+
+func openCursor(c *charter.Charter, path string) *cursor {
+	f := new(cursor)
+	f.next, f.stop = iter.Pull(func(yield func(placedRow) bool) {
+		_, f.err = readExport(c, path, func(r *export.Reader) export.Visitor {
+			return func(key []byte, row *export.Row, _ *evidence.History) error {
+				if row != nil && !yield(placedRow{row, r.Union().ShardOf(key)}) {
+					return io.EOF // nobody looks at the error any more
+				}
+				return nil
+			}
+		})
+	})
+	f.head, _ = f.next()
+	return f
 }
 
 // printRecords writes a line of JSON for each record.
