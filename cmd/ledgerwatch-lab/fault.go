@@ -14,6 +14,7 @@ func faultCommand() *cobra.Command {
 	var dir string
 	var oneWay bool
 	var ahead time.Duration
+	var rate float64
 	cmd := &cobra.Command{
 		Use:   "fault --dir DIR",
 		Short: "Make a fault in a running union, and return once it is in force",
@@ -31,7 +32,7 @@ lab.json names, and start it. With several hosts, partition and heal on each.`,
 	dirFlag(cmd, &dir)
 	add := func(use, short string, args cobra.PositionalArgs) *cobra.Command {
 		sub := &cobra.Command{Use: use, Short: short, Args: args, RunE: func(sub *cobra.Command, args []string) error {
-			f := lab.Fault{Action: sub.Name(), OneWay: oneWay, Ahead: ahead}
+			f := lab.Fault{Action: sub.Name(), OneWay: oneWay, Ahead: ahead, Rate: rate}
 			switch f.Action {
 			case "heal":
 			case "partition":
@@ -69,5 +70,7 @@ lab.json names, and start it. With several hosts, partition and heal on each.`,
 	add("rogue SERVER BEHAVIOUR", `Tell a server in --rogues to misbehave, or to be "honest" again`, cobra.ExactArgs(2))
 	add("clock SERVER --ahead TIME", "Give a server or councillor in --rogues a wrong time of day, which outlasts its restarts", cobra.ExactArgs(1)).
 		Flags().DurationVar(&ahead, "ahead", 0, "how far it is ahead, like 200ms or -1h; 0 puts it right")
+	add("timer SERVER --rate NUMBER", "Make the timer of a server or councillor in --rogues run fast, slow or not at all", cobra.ExactArgs(1)).
+		Flags().Float64Var(&rate, "rate", 1, "how many seconds it counts in a second; 0 stops it, as in a frozen VM")
 	return cmd
 }

@@ -16,12 +16,13 @@ import (
 
 // A Fault is an order from another process to a running lab.
 type Fault struct {
-	Action    string        // kill, stop, start, pause, resume, partition, heal, rogue or clock
+	Action    string        // kill, stop, start, pause, resume, partition, heal, rogue, clock or timer
 	Server    string        // or a councillor or gateway; for all but partition and heal
 	Names     []string      // for partition
 	OneWay    bool          // for partition
 	Behaviour string        // for rogue
 	Ahead     time.Duration // for clock
+	Rate      float64       // for timer
 }
 
 // control says how to reach a running lab. It listens on loopback, since a Unix
@@ -33,7 +34,7 @@ type order struct {
 	Fault
 }
 
-const maxOrder = 1 << 20
+const maxOrder, maxRate = 1 << 20, 10_000
 
 func (d *Directory) controlFile() string { return filepath.Join(d.Path, "control.json") }
 
@@ -110,6 +111,11 @@ func (u *Union) obey(f Fault) error {
 		return u.Rogue(f.Server, f.Behaviour)
 	case "clock":
 		return u.order(f.Server, ".clock", f.Ahead.String())
+	case "timer":
+		if !(f.Rate >= 0 && f.Rate <= maxRate) {
+			return fmt.Errorf("give a timer a rate from 0 to %d", maxRate)
+		}
+		return u.order(f.Server, ".timer", fmt.Sprint(f.Rate))
 	}
 	return fmt.Errorf("there is no fault %q: see `ledgerwatch-lab fault --help`", f.Action)
 }

@@ -7,9 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// StartTimer returns a function that reads how long has passed since, by the hardware's own rate.
-// Go's timer will not do for the union's time, as a time daemon may slew that by 8%.
-func StartTimer() func() time.Duration {
+// startTimer goes by the hardware's own rate. Go's timer will not do for the union's time, as a time daemon may slew that by 8%.
+func startTimer() func() time.Duration {
 	start := rawTimer()
 	return func() time.Duration { return rawTimer() - start }
 }

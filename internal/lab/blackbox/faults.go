@@ -75,6 +75,10 @@ func (t *trial) reroute(member, server, address string) {
 	if address != "" {
 		routes = fmt.Sprintf("{%q: %q}", server, address)
 	}
+	t.route(member, routes)
+}
+
+func (t *trial) route(member, routes string) {
 	must(os.WriteFile(t.path("routes.new"), []byte(routes), 0o644))
 	must(os.Rename(t.path("routes.new"), t.path("routes", member+".json")))
 }

@@ -107,6 +107,7 @@ func (t *trial) play() (err error) {
 		t.bank.close()
 	}
 	t.readBack()
+	t.checkRevisionsRise()
 	t.checkEvidence()
 	t.checkReceipts()
 	if t.stillAtWork {

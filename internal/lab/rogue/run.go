@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/internal/tuning"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -50,6 +52,7 @@ func WallClock(ctx context.Context, file string, logger *slog.Logger) func() tim
 }
 
 // orders are a file with the name of a behaviour, and beside it one that ends in ".clock" and says how far ahead the clock is.
+// One that ends in ".timer" gives the rate of the process's timers.
 // When a behaviour strikes, the time (RFC 3339), a space and its name are appended as a line to one that ends in ".struck".
 // That is for the lab alone: no member reads it.
 type orders struct {
@@ -57,12 +60,14 @@ type orders struct {
 	logger *slog.Logger
 	name   atomic.Pointer[string]
 	ahead  atomic.Int64 // a time.Duration
-	noted  string       // the behaviour that has last struck
+	timer  wrongTimer
+	noted  string // the behaviour that has last struck
 }
 
 func follow(ctx context.Context, file string, logger *slog.Logger) *orders {
 	o := &orders{file: file, logger: logger}
 	o.poll()
+	tuning.BendTimer = o.timer.bend
 	go func() {
 		for ticks := time.Tick(20 * time.Millisecond); ctx.Err() == nil; <-ticks {
 			o.poll()
@@ -74,6 +79,11 @@ func follow(ctx context.Context, file string, logger *slog.Logger) *orders {
 func (o *orders) poll() {
 	ahead, _ := time.ParseDuration(o.read(".clock")) // 0 until there is an order
 	o.ahead.Store(int64(ahead))
+	rate, err := strconv.ParseFloat(o.read(".timer"), 64)
+	if err != nil { // there is no order
+		rate = 1
+	}
+	o.timer.rate.Store(&rate)
 	o.name.Store(new(o.read("")))
 }
 
