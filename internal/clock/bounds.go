@@ -42,7 +42,8 @@ func (b *bounds) add(s sample) {
 	if s.lower(now) >= b.bestLower.lower(now) {
 		b.bestLower = s
 	}
-	if s.upper(now) <= b.bestUpper.upper(now) {
+	// A bound that the number has already passed is false, as after this machine's timer has stood still.
+	if best := b.bestUpper.upper(now); s.upper(now) <= best || s.lower(now) > best {
 		b.bestUpper = s
 	}
 }
