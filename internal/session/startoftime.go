@@ -16,6 +16,7 @@ import (
 // while the union awaits its upgrade. So before the switch the councillors are shown the highest receipt, and must have passed it.
 //
 // A new term "start" lets councillors begin with no handover from those before them, so it must lie above every clock.
+// It is also the only word on a shard that is silent, since that one may be any way ahead of the rest.
 type TimeCheck struct {
 	s    *Session
 	next *charter.Charter
@@ -39,13 +40,17 @@ const (
 // CheckTime begins the check of the amendment that leads to next. It works only within [TimeCheck.Step].
 func (s *Session) CheckTime(next *charter.Charter) *TimeCheck {
 	t := &TimeCheck{s: s, next: next, answeredAt: s.host.Now()}
-	if t.isSwitch() || !next.StartOfTime().Equal(s.charter().StartOfTime()) {
+	if t.isSwitch() || t.namesStart() {
 		t.states = make([]clockState, len(s.shards))
 	}
 	return t
 }
 
 func (t *TimeCheck) isSwitch() bool { return t.s.charter().AwaitsUpgrade() && !t.next.AwaitsUpgrade() }
+
+func (t *TimeCheck) namesStart() bool {
+	return !t.next.StartOfTime().Equal(t.s.charter().StartOfTime())
+}
 
 // Step does what is due. If the check is over and there is no error, the amendment may be published. Until then the error says what is awaited.
 func (t *TimeCheck) Step() (isOver bool, err error) {
@@ -56,8 +61,8 @@ func (t *TimeCheck) Step() (isOver bool, err error) {
 	above, now := t.highest, t.s.host.Now()
 	t.showHighest(now)
 	if silent := len(t.states) - t.answered; silent > 0 {
-		if silent > t.answered || now-t.answeredAt < clocksPatience {
-			return false, fmt.Errorf("%w: %d of the %d shards have not told their clocks, above which the union's time must start: start their servers, see `ledgerwatch status`, and publish again",
+		if !t.namesStart() || silent > t.answered || now-t.answeredAt < clocksPatience {
+			return false, fmt.Errorf("%w: %d of the %d shards have not told their clocks, above which the union's time must start: start their servers or recover them, see `ledgerwatch status`, and publish again",
 				ErrRefused, silent, len(t.states))
 		}
 		above += reference.Time(clocksApart) // a stopped shard's clock has kept pace with the others' until it stopped

@@ -25,8 +25,9 @@ func (w *world) advance(shard charter.Shard, to time.Duration) {
 }
 
 // checkTime returns the check of an amendment that sets a term, as a function that runs it for up to some time.
-func (w *world) checkTime(term, value string) func(time.Duration) (isOver bool, err error) {
-	check := w.s.CheckTime(chartertest.Amended(w.union.Charter(), charter.Change{Kind: charter.SetTerm, Name: term, Term: value}))
+func (w *world) checkTime(term, value string, more ...charter.Change) func(time.Duration) (isOver bool, err error) {
+	changes := append([]charter.Change{{Kind: charter.SetTerm, Name: term, Term: value}}, more...)
+	check := w.s.CheckTime(chartertest.Amended(w.union.Charter(), changes...))
 	return func(d time.Duration) (isOver bool, err error) {
 		for end := w.now + d; !isOver && w.now < end; w.run(session.TickEvery) {
 			isOver, err = check.Step()
@@ -61,18 +62,42 @@ func TestTheSwitchWaitsUntilTheCouncillorsHavePassedEveryShard(t *testing.T) {
 	}
 }
 
-func TestTheSwitchDoesWithoutSomeShardsButNotWithoutMost(t *testing.T) {
+// stopShards leaves the first few shards silent.
+func (w *world) stopShards(stopped int) {
+	w.onCalls(func(to charter.ID, calls []frame.Call) bool {
+		for _, c := range calls {
+			if int(c.Shard) >= stopped {
+				w.serveCalls(to, []frame.Call{c})
+			}
+		}
+		return true
+	})
+}
+
+func TestTheSwitchWaitsForASilentShardWhichIsAhead(t *testing.T) {
+	w := newWorld(t, 4, awaitingUpgrade)
+	w.advance(0, time.Hour)
+	w.stopShards(1)
+	run := w.checkTime("rules", "5")
+	if isOver, err := run(20 * time.Second); isOver || !errors.Is(err, session.ErrRefused) {
+		t.Fatalf("while it is silent, over: %v, with %v", isOver, err)
+	}
+	w.stopShards(0)
+	if isOver, err := run(8 * time.Second); isOver {
+		t.Fatalf("before the time has passed its clock, the check ends with %v", err)
+	}
+	w.now += time.Hour
+	if isOver, err := run(time.Second); !isOver || err != nil {
+		t.Errorf("over: %v, with %v", isOver, err)
+	}
+}
+
+func TestASwitchThatNamesAStartDoesWithoutSomeShardsButNotWithoutMost(t *testing.T) {
 	for stopped, want := range []bool{true, true, true, false, false} {
 		w := newWorld(t, 4, awaitingUpgrade)
-		w.onCalls(func(to charter.ID, calls []frame.Call) bool {
-			for _, c := range calls {
-				if int(c.Shard) >= stopped {
-					w.serveCalls(to, []frame.Call{c})
-				}
-			}
-			return true
-		})
-		if isOver, err := w.checkTime("rules", "5")(8 * time.Second); isOver != want || (err == nil) != want {
+		w.stopShards(stopped)
+		start := charter.Change{Kind: charter.SetTerm, Name: "start", Term: reference.Time(time.Hour).Wall().Format(time.RFC3339)}
+		if isOver, err := w.checkTime("rules", "5", start)(8 * time.Second); isOver != want || (err == nil) != want {
 			t.Errorf("with %d shards stopped, over: %v, with %v", stopped, isOver, err)
 		}
 	}
