@@ -24,6 +24,7 @@ func TestARestoreMayHaveLostWritesUntilItsLeasesEnded(t *testing.T) {
 }
 
 // W2249: a delete that has left no version is in doubt only where a recovery may have cut it off.
+// That of minute -20 may still have held its lock at the base, ten minutes later.
 func TestOnlyALossyRecoveryPutsADeleteInDoubt(t *testing.T) {
 	c, _ := chartertest.New(4, 4, 1, 2)
 	noon, base := time.Date(2027, 1, 31, 12, 0, 0, 0, time.UTC), charter.FormatBase(90, wire.Hash{9})
@@ -50,9 +51,9 @@ func TestOnlyALossyRecoveryPutsADeleteInDoubt(t *testing.T) {
 	}{
 		"a whole successor":             {succeed("0/1/whole"), nil},
 		"a survivor":                    {chartertest.Amended(c, survive), nil},
-		"a successor from backups":      {succeed("0/1"), []int{-5, 5}},
-		"a restore":                     {chartertest.Amended(c, restore), []int{-5, 5}},
-		"a restore and then a survivor": {chartertest.Amended(chartertest.Amended(c, restore), survive), []int{-5, 5}},
+		"a successor from backups":      {succeed("0/1"), []int{-20, -5, 5}},
+		"a restore":                     {chartertest.Amended(c, restore), []int{-20, -5, 5}},
+		"a restore and then a survivor": {chartertest.Amended(chartertest.Amended(c, restore), survive), []int{-20, -5, 5}},
 	} {
 		s := &TearSearch{losses: lossesOf(test.charter, 0)}
 		for _, l := range s.losses[1] { // the drafter's clock was ten minutes slow

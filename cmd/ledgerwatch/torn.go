@@ -52,7 +52,7 @@ It needs no gateway, but every shard must serve, and the client must be able to 
 The exit status is 1 if any transaction is torn, or may be.`,
 	})
 	m := memberFlags(cmd, charter.Client)
-	since := cmd.Flags().Time("since", time.Time{}, []string{time.RFC3339}, "look only from this `TIME` on, like 2027-01-31T09:00:00Z: give one before the oldest backup that was used (default: all history)")
+	since := cmd.Flags().Time("since", time.Time{}, []string{time.RFC3339}, "look only from this `TIME` on, like 2027-01-31T09:00:00Z (default: all history, since a torn transaction can be older than the backups)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, cl, err := m.openAuditor(cmd)
 		if err != nil {
