@@ -276,6 +276,7 @@ The manual lists [those that are open](../docs/known-issues.md).
 - [bug-w3564-a-second-restart-forgets.md](bug-w3564-a-second-restart-forgets.md): the disk must keep the used time
 - [bug-w2621-two-fast-clocks.md](bug-w2621-two-fast-clocks.md): two fast clocks put a shard's writes after later ones.
 - [bug-h2800-forwarded-call-forgotten.md](bug-h2800-forwarded-call-forgotten.md): a follower forgot the call that its leader ignored.
+- [what-a-restore-leaves-of-a-transaction.md](what-a-restore-leaves-of-a-transaction.md): why every participant keeps the idempotency record, and why no transaction is too old for `torn`.
 - [bug-w3367-a-repeat-called-invalid.md](bug-w3367-a-repeat-called-invalid.md): after a restore, the repeat of a transaction that had applied heard "invalid".
 - [bug-h3368-restarts-after-a-restore.md](bug-h3368-restarts-after-a-restore.md): restarts made revisions from after a restore "compacted".
 - [bug-w3100-denied-read-of-the-past.md](bug-w3100-denied-read-of-the-past.md): a repeat whose read at a revision was denied heard "no effect".

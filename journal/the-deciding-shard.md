@@ -31,7 +31,7 @@ The signed body names a key, and that key's shard decides. A key is named, and n
 - The decider needs a receipt of its own vote too, as its own leader may be the rogue. A transaction on one shard skips that, unless it shares a key with an unfinished add.
 - It aborts only if a participant will not vote in favour, or its own clock has passed the deadline. Anyone may send a step, so a mere request is no ground.
 - A shard prepares only once its clock has reached the body's birth. The birth does not raise the clock, so a rogue gateway gains nothing by a late one.
-- A body with no decider is never prepared under rules 5. One that was prepared before ends by its votes. Idempotency records stay on the shard of the lowest key, so old keys still stop repeats.
+- A body with no decider is never prepared under rules 5. One that was prepared before ends by its votes. The shard of the lowest key still has the idempotency record, so old keys still stop repeats. [The others now have it too](what-a-restore-leaves-of-a-transaction.md).
 
 ## The gateway
 

@@ -191,3 +191,23 @@ func TestNoRecoveriesMakeTwoLedgersDisagree(t *testing.T) {
 		}
 	})
 }
+
+// Whichever shard loses a payment, the others stop its repeat.
+func TestARepeatAppliesOnNoShardThatHasKeptItsPart(t *testing.T) {
+	for lost := range charter.Shard(shards) {
+		b := newestBank(t)
+		body := reference.Txn{If: isAbsent(on(2, "a")), Actions: b.payment(10, 0).Actions, Idempotency: reference.NewIdempotency("once")}
+		backup := len(b.Shards[lost].Outcomes)
+		first := b.Commit(b.Sign("c1", body))
+		b.expect(first, "committed")
+		b.restore(lost, backup)
+		b.Prepare(b.txn(get(on(lost, "opens the era"))), lost)
+		b.Wait(3 * time.Second)
+		again := b.Sign("c1", body)
+		for s := range charter.Shard(shards) {
+			if v := b.Prepare(again, s).Vote; s != lost && (v.Cause != reference.CauseRepeated || v.Revision != first.Vote.Revision) {
+				t.Errorf("after shard %d is restored, shard %d votes %+v", lost, s, v.Verdict)
+			}
+		}
+	}
+}

@@ -235,9 +235,10 @@ func (a *Action) right() charter.Right {
 }
 
 // memoKey returns the key of a transaction's memo, if this shard keeps it: see [Idempotency].
+// Every participant does, so that a shard's part and the memo that stops its repeat are lost only together. Before the fifth rules only one did.
 func (m *Machine) memoKey(t *turn) (key wire.Hash, keeps bool) {
 	lowest := t.Txn.LowestKey()
-	if !t.Txn.Idempotency.IsSet() || t.stakeOf(lowest) == nil {
+	if !t.Txn.Idempotency.IsSet() || !t.Txn.HasDecider() && t.stakeOf(lowest) == nil {
 		return key, false
 	}
 	return kindMemo.mark(m.memoName(t.Txn.Client, &t.Txn.Idempotency, lowest)), true

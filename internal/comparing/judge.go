@@ -67,6 +67,7 @@ type judge struct {
 	tries      int
 	triedAt    time.Time
 	hasOneMemo bool
+	meetsAll   bool   // the last try has gone to all of the transaction's shards
 	readAt     uint64 // the revision of the chain's last read
 	lateAfter  uint64 // the last revision at which a chain may end, or 0
 
@@ -203,6 +204,10 @@ func (j *judge) restate(r *session.TxnResult, branch session.Branch) {
 func (j *judge) choose(r *session.TxnResult) {
 	if err := checkVersions(j.Charter(), j.txn); err != nil { // the read may have brought news of a restore
 		j.done(nil, err)
+		return
+	}
+	if j.hasOneMemo && !j.meetsAll && j.mayHaveLostMemo() {
+		j.readAgain()
 		return
 	}
 	read, branch, unchanged := r.Effects, session.Then, make([]session.Compare, 0, len(j.txn.If))

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -24,25 +25,47 @@ func (j *judge) withMemo(try session.Txn, branch session.Branch) session.Txn {
 	switch {
 	case j.hasOneMemo:
 		try.IdempotencyBody = append(j.terms[:], byte(branch))
-		return session.Tentative(j.withLowest(try))
+		return session.Tentative(j.withKeepers(try))
 	case try.IdempotencyKey != "" && j.tries > 0:
 		try.IdempotencyKey = fmt.Sprint(wire.Sum([]byte(try.IdempotencyKey)), "\n", j.tries)
 	}
 	return try
 }
 
-// withLowest has a try name the transaction's lowest key, to no effect. One that only reads names an account by
+// withKeepers has a try meet the memo of any earlier copy. If the lowest key's shard may have lost that, another that took part has it.
+func (j *judge) withKeepers(try session.Txn) session.Txn {
+	if try, j.meetsAll = j.naming(j.lowest, try), j.mayHaveLostMemo(); !j.meetsAll {
+		return try
+	}
+	c, isMet := j.Charter(), map[charter.Shard]bool{}
+	for key := range try.Keys {
+		isMet[c.ShardOf(key)] = true
+	}
+	for key := range j.txn.Keys {
+		if shard := c.ShardOf(key); !isMet[shard] {
+			try, isMet[shard] = j.naming(key, try), true
+		}
+	}
+	return try
+}
+
+func (j *judge) mayHaveLostMemo() bool {
+	c := j.Charter()
+	return c.NewestRecovery(c.ShardOf(j.lowest)) != nil
+}
+
+// naming has a try name a key, to no effect. One that only reads names an account by
 // an add in the branch that it does not take, since a comparison would hold up the account's payments.
-func (j *judge) withLowest(try session.Txn) session.Txn {
-	isLowest := func(key []byte) bool { return bytes.Equal(key, j.lowest) }
-	isAccount := slices.ContainsFunc(slices.Concat(j.txn.Then, j.txn.Else), func(a session.Action) bool { return a.Kind == reference.Add && isLowest(a.Key) })
+func (j *judge) naming(key []byte, try session.Txn) session.Txn {
+	isKey := func(other []byte) bool { return bytes.Equal(other, key) }
+	isAccount := slices.ContainsFunc(slices.Concat(j.txn.Then, j.txn.Else), func(a session.Action) bool { return a.Kind == reference.Add && isKey(a.Key) })
 	onlyReads := try.If[0].Relation == never(nil).Relation
 	switch {
-	case slices.ContainsFunc(slices.Collect(try.Keys), isLowest):
+	case slices.ContainsFunc(slices.Collect(try.Keys), isKey):
 	case isAccount && onlyReads:
-		try.Then = append(slices.Clip(try.Then), session.Action{Kind: reference.Add, Key: j.lowest, Floor: reference.NoFloor})
+		try.Then = append(slices.Clip(try.Then), session.Action{Kind: reference.Add, Key: key, Floor: reference.NoFloor})
 	default:
-		try.If = append(try.If, always(j.lowest))
+		try.If = append(slices.Clip(try.If), always(key))
 	}
 	return try
 }
@@ -107,7 +130,7 @@ func (j *judge) needsClaim() bool { return j.indexOf(j.lowest) < 0 }
 
 // claim returns the step that files it there.
 func (j *judge) claim() session.Txn {
-	return j.withLowest(session.Txn{If: j.reading(), Then: j.forbidden, IdempotencyKey: j.txn.IdempotencyKey, IdempotencyBody: append(j.terms[:], "claim"...)})
+	return j.naming(j.lowest, session.Txn{If: j.reading(), Then: j.forbidden, IdempotencyKey: j.txn.IdempotencyKey, IdempotencyBody: append(j.terms[:], "claim"...)})
 }
 
 // firstMemo returns a step that meets the memo of a chain's first try, and does nothing else.

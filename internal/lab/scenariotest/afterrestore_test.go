@@ -1,6 +1,7 @@
 package scenariotest
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -50,21 +51,26 @@ func (s *scene) leapTo(ahead time.Duration) {
 }
 
 // compare has Alice make a transaction as a client does, but for all its tries after so many. A repeated try found its key as it first was.
-func (s *scene) compare(txn session.Txn, tries int, first *session.Effect) (result *session.TxnResult, err error) {
+func (s *scene) compare(txn session.Txn, tries int, first *session.Effect) (*session.TxnResult, error) {
+	return s.compareKnowing(s.Charter(), txn, tries, first)
+}
+
+// compareKnowing is compare for a client that goes by some charter until it has an answer.
+func (s *scene) compareKnowing(known *charter.Charter, txn session.Txn, tries int, first *session.Effect) (result *session.TxnResult, err error) {
 	s.Do(alice, func(c *session.Session) {
 		transact := func(try session.Txn, _ time.Time, done func(*session.TxnResult, error)) {
 			if tries--; tries < 0 {
 				done(nil, session.ErrRefused)
 			} else {
 				c.StartTxn(try, 5*second, func(r *session.TxnResult, err error) {
-					if err == nil && len(r.Unread()) > 0 {
+					if known = nil; err == nil && len(r.Unread()) > 0 {
 						r.Complete([]*session.Effect{first})
 					}
 					done(r, err)
 				})
 			}
 		}
-		client := comparing.Client{Self: alice, Charter: s.Charter, Now: s.Wall, Transact: transact}
+		client := comparing.Client{Self: alice, Charter: func() *charter.Charter { return cmp.Or(known, s.Charter()) }, Now: s.Wall, Transact: transact}
 		client.Start(txn, s.Wall().Add(20*second), func(r *session.TxnResult, failure error) { result, err = r, failure })
 	})
 	s.await("the transaction has ended", 21*second, func() bool { return result != nil || err != nil })
