@@ -114,7 +114,7 @@ func scenarios(lies []behaviour) []scenario {
 			loads = append(loads, s)
 		}
 	}
-	return slices.Concat(loads, drawnStorms(), paymentScenarios(), mixedScenarios(), timeScenarios(), all, rogueScenarios(lies), plots())
+	return slices.Concat(loads, drawnStorms(), paymentScenarios(), mixedScenarios(), meetings(), timeScenarios(), all, rogueScenarios(lies), plots())
 }
 
 // alwaysInCI names the scenarios that -ci plays whatever its seed.
