@@ -76,4 +76,8 @@ func refillsBesideRogue(t *trial) {
 	}
 	t.awaitStrike(theRogue)
 	t.fault("rogue", theRogue, "honest")
+	since := t.now()
+	if t.isProven() && !t.within(20*time.Second, func() bool { return t.unserved(since) == nil }) { // an exposed member and an empty one leave too few
+		t.recoverWithoutRogue()
+	}
 }

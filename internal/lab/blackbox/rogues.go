@@ -298,6 +298,10 @@ func rogueOutlastsWipe(t *trial) {
 		isNamed := slices.ContainsFunc(v.Stopped, func(s stoppage) bool { return slices.Contains(s.Shards, shard) && strings.Contains(s.Reason, "--gone") })
 		t.rule(statusTrue, isNamed, "shard %d has not served for 20 s, and status shows %v", shard, v.Stopped)
 	}
+	t.recoverWithoutRogue()
+}
+
+func (t *trial) recoverWithoutRogue() {
 	var disks view
 	said := t.say("charter", "disks", "charter.json", "--key", "keys/observer.key", "--gone", theRogue, "--json")
 	must(json.Unmarshal([]byte(said), &disks))
