@@ -97,7 +97,7 @@ var plants = []plant{
 	// The mends of bugs in transactions.
 	undoing("W2005", 0, always("reference/adds.go", "«best+add.By <= ceiling»")).alsoIn("mixed-races"),
 	undoing("W2011", 1, never("reference/idempotency.go", "«m.terms.Member(client).Standing == charter.Active»")).alsoIn("mixed-races"),
-	undoing("W2012", 1, always("internal/comparing/memos.go", "«slices.ContainsFunc(slices.Collect(try.Keys), isLowest)»")).alsoIn("mixed-races"),
+	undoing("W2012", 1, always("internal/comparing/memos.go", "«slices.ContainsFunc(slices.Collect(try.Keys), isKey)»")).alsoIn("mixed-races"),
 	undoing("L2008", 0, never("reference/idempotency.go", "«h.clock.Sub(from) > longestStep»")).alsoIn("mixed-time"),
 	aimed("L2004", "TestARecoveryTearsNoPaymentBetweenOtherShards/paid1/the_lost_shard_decides", never("reference/doubt.go", "«v.State == Forgotten && era != 0»")),
 	aimed("H2001", "TestTheCostOfEndingATransactionGrowsLinearlyWithItsShards", never("internal/member/ending.go", "if «e.txn.HasDecider()» {")),
