@@ -36,7 +36,8 @@ The rehearsal refills two servers before it goes back, but passed even with the 
 
 Two more were found by reading. A client whose charter was from before the switch would refuse its first calls, so `Open` now asks for a newer one.
 And a closer waits for the union's time to reach the earlier program's last entries, which may be ahead of every wall clock. So the switch shows the councillors the first clocks that it gets, without waiting for most shards.
-If every shard waits in that way, nothing raises the time, and the switch must wait for the wall clocks.
+But every shard may wait in that way: a union of one shard, an hour ahead and without its leader's firm, never formed an epoch.
+So until the switch a closer also takes entries up to 10 s beyond the last that has a receipt. That union then served in 7 s. Only a leap within its very last entries is still waited for.
 
 The switch at first did without a minority of shards that were silent for 5 s. But a shard may be silent just because it is ahead, and later writes elsewhere would land below its answered ones.
 Now it waits for all, unless the firms name a start. The cost is that a stopped shard holds up the upgrade until they do.

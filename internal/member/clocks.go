@@ -41,12 +41,18 @@ func (s *Server) untilReached(t reference.Time) (wait time.Duration, isPlausible
 	return s.Clock.UntilReached(s.Now(), t)
 }
 
-// untilTimely returns how long an entry must wait before this server looks at it again, or 0 if it has reached every time in it.
-func (s *Server) untilTimely(e *reference.Entry) time.Duration {
+// highestOf returns the highest time in an entry.
+func (s *Server) highestOf(e *reference.Entry) reference.Time {
 	highest := e.Time
 	for i := range e.Requests {
 		highest = max(highest, s.highestIn(&e.Requests[i]))
 	}
+	return highest
+}
+
+// untilTimely returns how long an entry must wait before this server looks at it again, or 0 if it has reached every time in it.
+func (s *Server) untilTimely(e *reference.Entry) time.Duration {
+	highest := s.highestOf(e)
 	if highest <= timeless {
 		return 0
 	}

@@ -36,6 +36,13 @@ func (f *follower) runsUnderOlderRules(entries ...*reference.Entry) bool {
 	return false
 }
 
+// isOfOldTime reports whether an entry is dated as the earlier program's last ones may be. The union's time can be far behind those,
+// and only a receipt of the next epoch can raise it. So until the switch a closer goes by the last entry that has a receipt.
+// A rogue can thus add oldTail to the shard's clock at each closing, and no more.
+func (m *Member) isOfOldTime(e *reference.Entry) bool {
+	return m.srv.Checker.Charter().AwaitsUpgrade() && m.srv.highestOf(e).Sub(m.copy.DatedThrough(m.copy.Final().Index)) <= oldTail
+}
+
 // noteUpgrade is called with each entry that the follower takes.
 func (f *follower) noteUpgrade(e *reference.Entry) {
 	if f.upgradedAt == 0 && f.m.srv.isUpgraded(e) {
