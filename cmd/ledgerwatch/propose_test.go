@@ -115,7 +115,11 @@ func TestNobodySignsWhatPublishWouldRefuse(t *testing.T) {
 			fmt.Sprintf("add-server s5 %s --firm %s --address s5.invalid:7400", sh.ok("keygen s5.key"), c.FirmName(c.Member(c.Home(0)[0]).Firm)),
 			"evict-server " + c.Called(c.Home(0)[0]),
 		},
-		"--accept-pause": {"rotate-key k1 " + sh.ok("keygen k5.key"), "rotate-key k2 " + sh.ok("keygen k6.key")},
+		"--accept-pause": {
+			fmt.Sprintf("rotate-key k1 %s --address %s", sh.ok("keygen k5.key"), labtest.Address(sh)),
+			fmt.Sprintf("rotate-key k2 %s --address %s", sh.ok("keygen k6.key"), labtest.Address(sh)),
+		},
+		"other addresses": {"rotate-key k1 " + sh.ok("keygen k7.key"), "rotate-key k2 " + sh.ok("keygen k8.key")},
 	} {
 		sh.write("f1.json", founding)
 		for _, change := range changes {
@@ -136,7 +140,7 @@ func TestCouncillorsAreNotRotatedPastOneThatIsAway(t *testing.T) {
 		sh.background("council --charter union.json --data %s", k)
 	}
 	sh.write("f1.json", sh.read("union.json"))
-	sh.ok("charter amend f1.json rotate-key k1 %s", sh.ok("keygen k5.key"))
+	sh.ok("charter amend f1.json rotate-key k1 %s --address %s", sh.ok("keygen k5.key"), labtest.Address(sh)) // so that three can hand over the time
 	const propose = "charter propose f1.json --key c1.key --firm-key f1.key"
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		// The three count as away too, until they vote.

@@ -534,8 +534,8 @@ func TestAServersNewKeyTakesOverItsBackupOrDisk(t *testing.T) {
 	s := newScene(t, 4, 4)
 	s.put("backed up")
 	copied, image := s.backUp(s.a), filepath.Join(t.TempDir(), s.b)
-	s.Stop(s.councillors()...)
 	s.put("late")
+	s.Stop(s.councillors()...) // or the three would hand over their seats
 	s.Stop(s.a, s.b, s.c)
 	s.must(errors.Join(os.Rename(s.DataDir(s.b), image), os.RemoveAll(s.DataDir(s.a)), os.RemoveAll(s.DataDir(s.c))))
 	s.Start(s.councillors()...)
