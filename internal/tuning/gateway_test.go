@@ -3,7 +3,8 @@ package tuning
 import "testing"
 
 func TestProcessorsFollowTheLoad(t *testing.T) {
-	f := fit{procs: 16, limit: 16}
+	const limit = 16
+	f, procs := fit{}, limit
 	for _, step := range []struct {
 		demand       float64
 		checks, want int
@@ -15,13 +16,13 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 		{2, 2 * calmChecks, 4}, {2, 100, 4},
 	} {
 		for range step.checks {
-			f.next(min(step.demand, float64(f.procs)), false)
+			procs = min(limit, f.next(procs, min(step.demand, float64(procs)), false))
 		}
-		if f.procs != step.want {
-			t.Fatalf("%d processors after %+v", f.procs, step)
+		if procs != step.want {
+			t.Fatalf("%d processors after %+v", procs, step)
 		}
 	}
-	if f.next(0.5, true) != 8 {
-		t.Errorf("%d processors after work had to wait", f.procs)
+	if procs = f.next(procs, 0.5, true); procs != 8 {
+		t.Errorf("%d processors after work had to wait", procs)
 	}
 }
