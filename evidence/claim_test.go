@@ -26,6 +26,12 @@ func asOf(c reference.Change) reference.Query {
 	return reference.Query{Spans: reference.Spans{reference.Only(c.Key)}, Through: c.Record.Revision}
 }
 
+func liveAsOf(c reference.Change) reference.Query {
+	q := asOf(c)
+	q.Live = true
+	return q
+}
+
 func between(after, through reference.Change) reference.Query {
 	q := asOf(through)
 	q.After, q.Changes = after.Record.Revision, true
@@ -48,15 +54,18 @@ func TestOnlyAFalseClaimConvicts(t *testing.T) {
 		truth, lie changes
 		at         reference.Change
 	}{
-		"a key left out":        {asOf(second), changes{second}, nil, second},
-		"a delete left out":     {asOf(deleted), changes{deleted}, changes{second}, second},
-		"a stale version":       {asOf(second), changes{second}, changes{first}, first},
-		"an old key left out":   {atCheckpoint, changes{first}, nil, first},
-		"an altered version":    {asOf(second), changes{second}, changes{rival}, rival},
-		"an unchanged key":      {unchanged, nil, changes{invented}, invented},
-		"a change left out":     {between(first, deleted), changes{second, deleted}, changes{deleted}, second},
-		"a change added":        {between(first, deleted), changes{second, deleted}, changes{second, invented, deleted}, invented},
-		"a change that differs": {between(first, deleted), changes{second, deleted}, changes{rival, deleted}, rival},
+		"a key left out":          {asOf(second), changes{second}, nil, second},
+		"a delete left out":       {asOf(deleted), changes{deleted}, changes{second}, second},
+		"a live key left out":     {liveAsOf(second), changes{second}, nil, second},
+		"a deleted key as live":   {liveAsOf(deleted), nil, changes{second}, second},
+		"a delete among the live": {liveAsOf(deleted), nil, changes{deleted}, deleted},
+		"a stale version":         {asOf(second), changes{second}, changes{first}, first},
+		"an old key left out":     {atCheckpoint, changes{first}, nil, first},
+		"an altered version":      {asOf(second), changes{second}, changes{rival}, rival},
+		"an unchanged key":        {unchanged, nil, changes{invented}, invented},
+		"a change left out":       {between(first, deleted), changes{second, deleted}, changes{deleted}, second},
+		"a change added":          {between(first, deleted), changes{second, deleted}, changes{second, invented, deleted}, invented},
+		"a change that differs":   {between(first, deleted), changes{second, deleted}, changes{rival, deleted}, rival},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := must(s.dispute(s.Claim(s.accused, s.line[4], c.query, c.lie...), c.at, s.vouch(s.line[1])))

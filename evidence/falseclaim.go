@@ -226,6 +226,8 @@ func (t *trial) truth(m *reference.Machine) (Line, error) {
 			return Line{}, fmt.Errorf("the key's version at revision %d: %w", link.Revision, ErrLacking)
 		case len(t.versions) > maxChain:
 			return Line{}, ErrTooLarge
+		case link.Revision <= through && q.Live && !row.Record.Exists():
+			return Line{}, nil
 		case link.Revision <= through:
 			return LineOf(&row), nil
 		}

@@ -15,15 +15,24 @@ const MaxQuery = 64 << 10
 // A Query picks some of a shard's versions. They are the same on every ledger of an era that is settled through its revision.
 //
 //	bound = a string, which is empty for [EndOfKeys]
-//	query = (list of (from bound)) after through changes
+//	query = (list of (from bound)) after through (0 | 1 for changes | 2 for live)
 type Query struct {
 	Spans          Spans
 	After, Through uint64
 	// Changes picks every version of those keys with a revision in (After, Through]. Without it, only each key's newest there is picked.
 	Changes bool
+	// Live leaves out the keys whose newest version there is a delete. It does not go with Changes.
+	Live bool
 }
 
 const revisionSize = 8
+
+// How a query encodes what it picks.
+const (
+	pickNewest = iota
+	pickChanges
+	pickLive
+)
 
 // Position returns the string by which a query orders a version: its key, and for changes its revision before that. It is below [EndOfKeys].
 func (q *Query) Position(key []byte, revision uint64) string {
@@ -50,13 +59,19 @@ func (q *Query) Oldest() uint64 {
 
 // Equal reports whether two queries are the same.
 func (q *Query) Equal(other *Query) bool {
-	return q.After == other.After && q.Through == other.Through && q.Changes == other.Changes && slices.Equal(q.Spans, other.Spans)
+	return q.After == other.After && q.Through == other.Through && q.Changes == other.Changes && q.Live == other.Live && slices.Equal(q.Spans, other.Spans)
 }
 
 // Append appends the query's encoding.
 func (q *Query) Append(b []byte) []byte {
 	b = wire.AppendList(b, q.Spans, func(s *Span, b []byte) []byte { return AppendBound(wire.AppendBytes(b, []byte(s.From)), s.To) })
-	return wire.AppendBool(wire.AppendUint(wire.AppendUint(b, q.After), q.Through), q.Changes)
+	pick := byte(pickNewest)
+	if q.Changes {
+		pick = pickChanges
+	} else if q.Live {
+		pick = pickLive
+	}
+	return append(wire.AppendUint(wire.AppendUint(b, q.After), q.Through), pick)
 }
 
 // Read decodes the query.
@@ -68,7 +83,9 @@ func (q *Query) Read(r *wire.Reader) {
 		}
 		end = s.To
 	})
-	q.After, q.Through, q.Changes = r.UintBelow(EndOfTime), r.UintBelow(EndOfTime), r.Bool()
+	q.After, q.Through = r.UintBelow(EndOfTime), r.UintBelow(EndOfTime)
+	pick := r.UintBelow(pickLive + 1)
+	q.Changes, q.Live = pick == pickChanges, pick == pickLive
 	if size-len(r.Rest()) > MaxQuery || q.After > q.Through {
 		r.Fail("a query that is too large, or ends before it begins")
 	}

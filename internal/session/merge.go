@@ -35,11 +35,11 @@ type merge struct {
 	stop   string
 	width  int // how many shards a round may ask
 	rounds int
-	passed int // the rows that it has left out, which are mostly deletes
+	passed int // the rows that it has left out
 	guess  int // see likelyStop
 	done   func()
 
-	lastPassed []byte // the highest key of a range that was left out, and up to which every shard has been read
+	lastPassed []byte // a key of a range up to which every shard has been read, once some have been left out
 }
 
 // An unread is the position from which a shard has not been read. It is that of the shard's next version, if the members have said where that is.
@@ -145,13 +145,23 @@ func (m *merge) take(parts []*part) {
 }
 
 func (m *merge) notePassed(parts []*part) {
-	for _, p := range parts {
-		for i := range p.rows {
-			if row := &p.rows[i]; !m.gives(row) && string(row.Key) < m.unread[0].from && string(row.Key) > string(m.lastPassed) {
-				m.lastPassed = row.Key
-			}
-		}
+	hasPassed := func(p *part) bool { return p.Lines > 0 && len(p.rows) == 0 && p.end() > p.Start }
+	if len(m.query.Spans) == 0 || m.passed == 0 && !slices.ContainsFunc(parts, hasPassed) {
+		return
 	}
+	if key := keyBelow(m.unread[0].from); string(key) >= m.query.Spans[0].From && string(key) > string(m.lastPassed) {
+		m.lastPassed = key
+	}
+}
+
+// keyBelow returns a key just below a position. That is the very last if the position ends in a zero byte, as where a member's time ran out among deleted keys.
+func keyBelow(position string) []byte {
+	key, last := []byte(position), len(position)-1
+	if last < 0 || key[last] == 0 {
+		return key[:min(max(last, 0), reference.MaxKey)]
+	}
+	key[last]--
+	return append(key, 0xff)[:min(last+2, reference.MaxKey)]
 }
 
 // unfinished returns how far a range has got among deleted keys, or nil if it has passed none.
@@ -200,7 +210,7 @@ func (m *merge) trim() {
 }
 
 // readOn asks the shards that are furthest behind. Keys with one tag lie together, so the further behind a shard is, the more it may give.
-// Where keys have been deleted, more probably have, so rounds then double.
+// Where rows have been left out, more probably will be, so rounds then double.
 func (m *merge) readOn() {
 	stop, asked := m.likelyStop()
 	complete, _ := slices.BinarySearchFunc(m.rows, m.unread[0].from, func(row placedRow, from string) int { return strings.Compare(row.position, from) })

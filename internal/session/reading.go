@@ -196,7 +196,7 @@ func (s *Session) Range(want Range, timeout time.Duration, done func(*Listing, e
 		r.unfinished = func() error { return m.unfinished(want) }
 		list := func(revision uint64) {
 			want.Revision = revision
-			m.begin(reference.Query{Spans: spans, Through: revision}, func() { end(m.listing(want)) })
+			m.begin(reference.Query{Spans: spans, Through: revision, Live: true}, func() { end(m.listing(want)) })
 		}
 		if want.Revision == 0 {
 			r.fresh(list)

@@ -327,6 +327,7 @@ func (s *scheme) tryClaims() {
 	s.tryClaim(&reference.Query{Spans: all, After: revisions[0], Through: settled, Changes: true})
 	for _, through := range []uint64{revisions[0], revisions[len(revisions)*3/4], settled} {
 		s.tryClaim(&reference.Query{Spans: all, Through: through})
+		s.tryClaim(&reference.Query{Spans: all, Through: through, Live: true})
 	}
 	for _, key := range s.keys {
 		only := reference.Spans{reference.Only([]byte(key))}

@@ -203,6 +203,9 @@ func (p *plot) tryListing() {
 		p.Fatalf("the honest server has not run the ledger")
 	} else if settled >= oldest {
 		p.tryClaim(&reference.Query{Spans: all, Through: settled})
+		p.tryClaim(&reference.Query{Spans: all, Through: settled, Live: true})
+		p.honest.tidy() // which finds runs of deleted keys
+		p.tryClaim(&reference.Query{Spans: all, Through: settled, Live: true})
 		p.tryClaim(&reference.Query{Spans: all, After: oldest, Through: settled, Changes: true})
 	}
 }

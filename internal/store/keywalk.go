@@ -14,7 +14,7 @@ const seekAfter = 64
 
 // walkKeys merges the index by key with the versions in memory.
 func (w *walker) walkKeys() {
-	recent := slices.DeleteFunc(w.unstored(0), func(v *version) bool { return string(v.key) < w.Start })
+	recent := slices.DeleteFunc(w.unstored(0), func(v *version) bool { return string(v.key) < w.Start || w.isLeapt(v.key) })
 	slices.SortFunc(recent, func(a, b *version) int {
 		return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(b.Revision, a.Revision))
 	})
@@ -28,7 +28,11 @@ func (w *walker) walkKeys() {
 	}
 	for _, span := range w.Query.Spans.From(w.Start) {
 		for from := max(span.From, w.Start); from < span.To && !w.hasEnded(); {
-			from = w.scanKeys(from, span.To, func(v *version) {
+			var to string
+			if from, to = w.nextStretch(from, span.To); from >= to {
+				break
+			}
+			from = w.scanKeys(from, to, func(v *version) {
 				if !bytes.Equal(addRecent(v.key), v.key) {
 					w.addCandidate(v)
 				}

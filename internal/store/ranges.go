@@ -37,6 +37,14 @@ type walker struct {
 	lacks    bool
 
 	candidates []version // the keys that it is about to visit
+	passed     passedKeys
+}
+
+// passedKeys are the deleted keys that a walk for live ones has read.
+type passedKeys struct {
+	first, last string
+	keys        int
+	through     uint64 // their highest revision
 }
 
 const (
@@ -49,9 +57,16 @@ const (
 // Walk returns an extract, and its rows if the walk asks for any. The query's revision must be [Copy.Settled] and not
 // [Copy.Compacted]. It fails if the copy has yet to fetch or trace something that it needs.
 func (c *Copy) Walk(walk Walk) (x evidence.Extract, rows []reference.Row, ok bool) {
-	w := &walker{Walk: walk, Copy: c, extract: evidence.Extract{Start: walk.Start}}
-	if !c.openMachine() {
-		return x, nil, false
+	w := &walker{Walk: walk, Copy: c}
+	if ok = w.run(); w.passed.keys > 0 && !w.Query.Spans[0].IsOneKey() {
+		c.deleted.meet(w.passed.first)
+	}
+	return w.extract, w.rows, ok
+}
+
+func (w *walker) run() (ok bool) {
+	if w.extract.Start = w.Start; !w.openMachine() {
+		return false
 	}
 	if w.Query.Changes {
 		w.walkChanges()
@@ -59,7 +74,7 @@ func (c *Copy) Walk(walk Walk) (x evidence.Extract, rows []reference.Row, ok boo
 		w.walkKeys()
 	}
 	w.endAt(reference.EndOfKeys)
-	return w.extract, w.rows, !w.lacks && c.store.err == nil
+	return !w.lacks && w.store.err == nil
 }
 
 // expect makes room for some lines.
@@ -81,7 +96,7 @@ func (w *walker) groupSize() int {
 	if w.isSpent {
 		return 0
 	}
-	return min(w.Lines-len(w.extract.Lines), mostTogether)
+	return min(w.Lines-len(w.extract.Lines)+w.passed.keys, mostTogether)
 }
 
 // readRows are rows by their places in a group. One that is nil or missing has not been read.
@@ -116,7 +131,12 @@ func (w *walker) readTogether(kind byte, n int, slotOf func(i int) (slot uint64,
 // enter reports whether the walk goes on to a position, and otherwise ends it there.
 func (w *walker) enter(position string) bool {
 	isFull := position >= w.Stop || len(w.extract.Lines) >= w.Lines
-	if isFull && (w.hasMoved || !w.Advances) || w.hasMoved && w.isSpent {
+	if isFull && (w.hasMoved || !w.Advances) {
+		w.endAt(position)
+	} else if w.hasMoved && w.isSpent {
+		if w.passed.keys > 0 && len(w.extract.Lines) == 0 { // so that the reader learns after which key to go on
+			position = reference.Only([]byte(w.passed.last)).To
+		}
 		w.endAt(position)
 	}
 	return !w.hasEnded()
@@ -125,6 +145,11 @@ func (w *walker) enter(position string) bool {
 // take adds the version at a position that the walk has entered, or ends the walk there if its row is too large.
 // Its value is nil unless that has been read already.
 func (w *walker) take(position string, row reference.Row, slot uint64, value reference.Value) {
+	if p := &w.passed; w.Query.Live && !row.Record.Exists() {
+		*p = passedKeys{cmp.Or(p.first, position), position, p.keys + 1, max(p.through, row.Record.Revision)}
+		w.steps++ // it may be in no index yet
+		return
+	}
 	if w.Detail != reference.NoRows {
 		if row.Record.Exists() {
 			row.Value = value
@@ -159,6 +184,9 @@ func (w *walker) open(v *version) reference.Row { return w.openRead(v, nil) }
 func (w *walker) openRead(v *version, stored versionRow) reference.Row {
 	if v.encoded != nil && w.Detail == reference.NoRows {
 		record := reference.Record{Revision: v.Revision, Index: v.Index, Position: v.Position, History: v.Hash}
+		if !v.isDelete {
+			record.Version = 1 // only that it exists
+		}
 		return reference.Row{Key: v.key, Record: record, Replaces: v.replaces.Link()}
 	}
 	encoded := v.encoded

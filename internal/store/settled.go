@@ -35,6 +35,7 @@ func (c *Copy) noteSettled(o *reference.Outcome) {
 func (c *Copy) noteBreach(revision uint64) {
 	c.fetchedClock = max(c.fetchedClock, revision)
 	c.compacted = max(c.compacted, c.fetchedClock+1)
+	c.deleted = deletedRuns{}
 	c.touch()
 }
 

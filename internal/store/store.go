@@ -100,7 +100,7 @@ func (s *Store) EndBatch() {
 	s.changed = s.changed[:0]
 }
 
-// Maintain takes a bounded step of freeing garbage, and of tracing fetched versions. Call it each 50 ms.
+// Maintain takes a bounded step of freeing garbage, of tracing fetched versions, and of finding runs of deleted keys. Call it each 50 ms.
 func (s *Store) Maintain(now reference.Time) {
 	budget := stepCost
 	for range s.copies {
@@ -112,6 +112,7 @@ func (s *Store) Maintain(now reference.Time) {
 		budget -= c.storeFinalSegments()
 		budget -= c.sweep(now, budget)
 		budget -= c.traceWithin(budget)
+		budget -= c.surveyWithin(now, budget)
 	}
 }
 

@@ -240,7 +240,9 @@ func picked(q *reference.Query, start, end string, shards ...versions) (list []r
 		}
 	}
 	for _, c := range newest {
-		list = append(list, c)
+		if !q.Live || c.Record.Exists() {
+			list = append(list, c)
+		}
 	}
 	slices.SortFunc(list, func(a, b reference.Change) int { return cmp.Compare(position(a), position(b)) })
 	return list, true
