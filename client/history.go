@@ -53,14 +53,22 @@ func (c *Client) History(ctx context.Context, key []byte, options HistoryOptions
 	switch {
 	case err != nil:
 		return nil, err
-	case slices.ContainsFunc(page.Versions, func(v *reference.Version) bool { return c.Charter().Member(v.Write.Client) == nil }):
-		return nil, fmt.Errorf("%w: a writer is named by an amendment that this client has yet to hear of", ErrRefused)
 	case len(page.Versions) == 0 && page.Receipt == nil:
 		return nil, ErrNotKept
 	case len(page.Versions) == 0 && from.Revision != 0: // a newest version never expires
 		return nil, fmt.Errorf("%w: no member has the key's newest version", ErrRefused)
 	}
 	return page, nil
+}
+
+// Earlier returns up to limit of the versions before a row of a [Client.Page]. They end early only where the next is not kept.
+// Two members have signed for the row, so unlike [Client.History] this needs no read of the key.
+func (c *Client) Earlier(ctx context.Context, row *reference.Row, limit int) (page *evidence.History, err error) {
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	page = &evidence.History{Salts: map[uint64]evidence.Salt{}}
+	page.Versions, err = c.versions(ctx, row.Key, row.Replaces, min(limit, evidence.MaxPage), page.Salts)
+	return page, err
 }
 
 // versions returns up to limit of a key's versions, from a link back. Each has the hash that the link before it names.
@@ -99,6 +107,9 @@ func (c *Client) versions(ctx context.Context, key []byte, from reference.Link, 
 		if len(found) < ask.Limit {
 			round = append(round[1:], round[0])
 		}
+	}
+	if slices.ContainsFunc(list, func(v *reference.Version) bool { return c.Charter().Member(v.Write.Client) == nil }) {
+		return nil, fmt.Errorf("%w: a writer is named by an amendment that this client has yet to hear of", ErrRefused)
 	}
 	return list, nil
 }

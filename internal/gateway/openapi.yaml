@@ -272,6 +272,7 @@ paths:
       summary: A range of a shard's keys at a revision, signed by two members. `ledgerwatch export` calls this.
       parameters:
         - {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - {name: earlier, in: query, description: "If it is given, the first earlier versions of some rows follow the page.", schema: {type: boolean}}
       requestBody:
         description: A query, as package reference defines it, and then the page's start.
         content: {application/octet-stream: {schema: {type: string, format: binary}}}

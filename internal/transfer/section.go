@@ -15,7 +15,7 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-// The first versions of a page's keys are fetched at once. The rest of a long history goes straight to the file.
+// The first versions of a page's keys come with it, or are else fetched at once. The rest of a long history goes straight to the file.
 const historiesAtOnce, firstVersions, laterVersions = 32, 16, 1024
 
 func writeBlock(w io.Writer, kind byte, body []byte) error {
@@ -26,12 +26,12 @@ func writeBlock(w io.Writer, kind byte, body []byte) error {
 // writeSection writes the part of an export that has one shard.
 func (g *Gateway) writeSection(ctx context.Context, w io.Writer, shard charter.Shard, q *reference.Query) error {
 	for start := ""; start != reference.EndOfKeys; {
-		page, err := g.page(ctx, shard, q, start)
+		page, earlier, err := g.page(ctx, shard, q, start, true)
 		if err == nil {
 			err = writeBlock(w, export.KindPage, page.Append(nil))
 		}
 		if err == nil {
-			err = g.writeEarlier(ctx, w, page.Rows, q.After)
+			err = g.writeEarlier(ctx, w, page.Rows, earlier, q.After)
 		}
 		if err != nil {
 			return err
@@ -42,22 +42,42 @@ func (g *Gateway) writeSection(ctx context.Context, w io.Writer, shard charter.S
 }
 
 // writeEarlier writes the versions behind some rows, as far as they are above a revision and are kept.
-func (g *Gateway) writeEarlier(ctx context.Context, w io.Writer, rows []reference.Row, since uint64) error {
-	rows = slices.DeleteFunc(rows, func(row reference.Row) bool { return row.Replaces.Revision <= since })
-	firsts := make([]*evidence.History, len(rows))
-	err := each(ctx, len(rows), historiesAtOnce, func(ctx context.Context, i int) (err error) {
+func (g *Gateway) writeEarlier(ctx context.Context, w io.Writer, rows []reference.Row, brought []gateway.Earlier, since uint64) error {
+	firsts, isAll := make([]*evidence.History, len(rows)), make([]bool, len(rows))
+	for _, e := range brought {
+		if e.Row < len(rows) {
+			firsts[e.Row], isAll[e.Row] = above(&e.History, since), e.IsAll
+		}
+	}
+	var lacking []int
+	for i := range rows {
+		if rows[i].Replaces.Revision > since && firsts[i] == nil && !isAll[i] {
+			lacking = append(lacking, i)
+		}
+	}
+	err := each(ctx, len(lacking), historiesAtOnce, func(ctx context.Context, n int) (err error) {
+		i := lacking[n]
 		firsts[i], err = g.versions(ctx, rows[i].Key, rows[i].Replaces, since, firstVersions)
 		return err
 	})
 	for i, h := range firsts {
 		for err == nil && h != nil {
 			first := h.Versions[0].Link().Hash
-			if err = writeBlock(w, export.KindEarlier, h.Append(first[:])); err == nil {
-				h, err = g.versions(ctx, rows[i].Key, h.Next(), since, laterVersions)
+			if err = writeBlock(w, export.KindEarlier, h.Append(first[:])); err != nil || isAll[i] {
+				break
 			}
+			h, err = g.versions(ctx, rows[i].Key, h.Next(), since, laterVersions)
 		}
 	}
 	return err
+}
+
+// above cuts a history down to the versions above a revision. It returns nil if there are none.
+func above(h *evidence.History, since uint64) *evidence.History {
+	if h.Versions = slices.DeleteFunc(h.Versions, func(v *reference.Version) bool { return v.Revision <= since }); len(h.Versions) == 0 {
+		return nil
+	}
+	return h
 }
 
 // versions returns some of a key's versions, from a link back, that are above a revision, or nil if there are none, or none are kept.
@@ -76,7 +96,7 @@ func (g *Gateway) versions(ctx context.Context, key []byte, link reference.Link,
 	if h, _ = item.(*evidence.History); h == nil {
 		return nil, errors.Join(errors.New("the gateway has answered with another file than was asked for"), err)
 	}
-	if h.Versions = slices.DeleteFunc(h.Versions, func(v *reference.Version) bool { return v.Revision <= since }); len(h.Versions) == 0 {
+	if above(h, since) == nil {
 		return nil, errors.New("the gateway has answered with other versions than were asked for")
 	}
 	return h, nil
