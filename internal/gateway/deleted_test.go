@@ -16,9 +16,11 @@ import (
 )
 
 // K26. No page that begins before the tenth of a run of deleted keys has the time to go on from beyond it.
+// Each claim has time for one key. The keys have been written again since the revision, so no member can leap over them.
 func TestAPrefixIsListedBehindMoreDeletedKeysThanThereIsTimeFor(t *testing.T) {
 	t.Parallel()
 	u, g := serving(t, 1)
+	var again [][]etcd.Op
 	for _, run := range []string{"a", "c"} {
 		var puts, deletes []etcd.Op
 		for i := range 120 {
@@ -27,13 +29,18 @@ func TestAPrefixIsListedBehindMoreDeletedKeysThanThereIsTimeFor(t *testing.T) {
 		}
 		must(dial(t, g, nil).Txn(t.Context()).Then(puts...).Commit())
 		must(dial(t, g, nil).Txn(t.Context()).Then(deletes...).Commit())
+		again = append(again, puts)
 	}
-	door{t, g}.put("q/b", "live")
+	revision := must(dial(t, g, nil).Put(t.Context(), "q/b", "live")).Header.Revision
+	for _, puts := range again {
+		must(dial(t, g, nil).Txn(t.Context()).Then(puts...).Commit())
+	}
 	u.Lose(func(_ string, f frame.Frame) bool {
 		ask, ok := f.(*frame.ClaimsAsk)
 		if !ok || len(ask.Query.Spans) == 0 {
 			return false
 		}
+		ask.Parts[0].Lines = 0
 		passes := func(key string) bool { return ask.Query.Spans[0].From < key && ask.Parts[0].Start > key }
 		return passes("q/a010") || passes("q/c010")
 	})
@@ -43,14 +50,14 @@ func TestAPrefixIsListedBehindMoreDeletedKeysThanThereIsTimeFor(t *testing.T) {
 
 	var callers sync.WaitGroup
 	callers.Go(func() {
-		if got, err := dial(t, d.Gateway, nil).Get(t.Context(), "q/", etcd.WithPrefix(), etcd.WithLimit(1)); err != nil || len(got.Kvs) != 1 || got.More || got.Count != 1 {
+		if got, err := dial(t, d.Gateway, nil).Get(t.Context(), "q/", etcd.WithPrefix(), etcd.WithLimit(1), etcd.WithRev(revision)); err != nil || len(got.Kvs) != 1 || got.More || got.Count != 1 {
 			t.Errorf("etcd's API gave %v, %v", got, err)
 		}
 	})
 	callers.Go(func() {
 		commands, listed := &transfer.Gateway{URL: "http://" + d.HTTPAddress(), Transport: oneAtATime{}, Patience: patience}, ""
 		must(0, commands.Connect(t.Context()))
-		_, err := commands.List(t.Context(), &transfer.Listing{Prefix: []byte("q/"), Values: true}, func(page []gateway.Record) error {
+		_, err := commands.List(t.Context(), &transfer.Listing{Prefix: []byte("q/"), Values: true, Revision: uint64(revision)}, func(page []gateway.Record) error {
 			listed += pairs(page)
 			return nil
 		})
@@ -60,8 +67,8 @@ func TestAPrefixIsListedBehindMoreDeletedKeysThanThereIsTimeFor(t *testing.T) {
 	})
 	defer callers.Wait()
 	eventually(t, "HTTP sends its caller on", func() bool {
-		got := d.send("GET", gateway.RangePath+"?prefix=q/&limit=1", nil)
-		return got.code == http.StatusTemporaryRedirect && strings.Contains(got.header.Get("Location"), "revision=")
+		got := d.send("GET", fmt.Sprint(gateway.RangePath, "?prefix=q/&limit=1&revision=", revision), nil)
+		return got.code == http.StatusTemporaryRedirect && strings.Contains(got.header.Get("Location"), "after=q")
 	})
 }
 

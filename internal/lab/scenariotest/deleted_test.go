@@ -2,6 +2,7 @@ package scenariotest
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,23 +14,29 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-// K26. Each try has time for only a few rounds.
+// K26. Each try has time for only a few rounds, and each claim for a dozen keys. The keys have been written since, so no member can leap over them.
 func TestAListingKeepsItsProgressAmongDeletedKeys(t *testing.T) {
 	play(t, sim.Setting{Shards: 3}, func(s *scene) {
 		const keys = 300
 		s.writeMany(reference.Put, keys)
 		s.writeMany(reference.Delete, keys)
 		want, got := []string{"k"}, []string(nil)
+		var revision uint64
 		for _, i := range []int{3, 140, 141, 290} {
 			want = append(want, string(numberedKey(i)))
-			s.put(alice, string(numberedKey(i)), "v")
+			revision = s.put(alice, string(numberedKey(i)), "v")
 		}
+		s.writeMany(reference.Put, keys)
 		rounds := map[any]bool{}
 		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
 			if ask, ok := f.(*frame.ClaimsAsk); ok {
 				if rounds[ask.ID] = true; len(rounds) > 2 {
 					return nil
 				}
+				at, brief := 0, *ask
+				_, _ = fmt.Sscanf(max(ask.Query.Spans[0].From, ask.Parts[0].Start), "n%d", &at) // any other key comes first
+				brief.Stop = min(ask.Stop, string(numberedKey(at+12)))
+				return &brief
 			}
 			return f
 		})
@@ -38,7 +45,7 @@ func TestAListingKeepsItsProgressAmongDeletedKeys(t *testing.T) {
 			return s.Session(bob).Range(r, second, done)
 		}
 		unfinishedPages := 0
-		for page := (&session.Listing{More: true, Next: session.Range{Span: everything, Limit: 2}}); page.More; {
+		for page := (&session.Listing{More: true, Next: session.Range{Span: everything, Limit: 2, Revision: revision}}); page.More; {
 			var err error
 			page, err = outcomeOf(s, briefly, page.Next)
 			if unfinished, ok := errors.AsType[*session.UnfinishedError](err); ok && unfinishedPages < keys {
