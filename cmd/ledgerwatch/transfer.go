@@ -96,10 +96,14 @@ All shards are read at one revision, which splits no transaction.`,
 	// This saves reading again what an interrupted export has. Off by default, as it is then at the earlier run's revision. Give it
 	// after a long export was cut short. The time saved was not measured (journal/range-claims.md).
 	flags.BoolVar(&o.Resume, "resume", false, "keep the shards that an interrupted export to the same file has finished")
+	part := flags.String("part", "", "fetch only share `I/N` of the shards, into FILE.partial; needs --revision")
 	cmd.MarkFlagsMutuallyExclusive("prefix", "since")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if o.Prefix, o.Lines = []byte(*prefix), *format == "jsonl"; !o.Lines && *format != "signed" {
 			return cli.UsageError("--format takes signed or jsonl")
+		}
+		if _, _ = fmt.Sscanf(*part, "%d/%d", &o.Part, &o.Parts); cmd.Flags().Changed("part") && (o.Parts < 1 || *part != fmt.Sprintf("%d/%d", o.Part, o.Parts)) {
+			return cli.UsageError("--part takes a share such as 2/8")
 		}
 		var saved *export.Report
 		began := time.Now()
@@ -108,6 +112,10 @@ All shards are read at one revision, which splits no transaction.`,
 			return err
 		}); err != nil {
 			return err
+		}
+		if saved == nil {
+			return cli.Report(cmd, map[string]string{"part": *part, "folder": o.Path + ".partial"}, fmt.Sprintf(
+				"Part %s is in %s.partial, unchecked. Copy all the parts' numbered files into one such folder, and finish there with --resume.\n", *part, o.Path))
 		}
 		info, err := os.Stat(o.Path)
 		if err != nil {

@@ -26,6 +26,8 @@ type ExportOptions struct {
 	Since    string // the file of an earlier export, whose prefix this one takes
 	Resume   bool   // keep the shards that an interrupted export to the same path has finished
 	Lines    bool   // write JSON lines, which have no signatures
+	// If Parts is set, only one of so many shares of the shards is fetched. Part counts from 1. The export stays unfinished, for Resume.
+	Part, Parts int
 }
 
 // A workshop is the folder in which an export is made. It has the export's beginning, and a file for each shard that is finished.
@@ -34,9 +36,13 @@ type workshop string
 func (w workshop) file(name any) string { return filepath.Join(string(w), fmt.Sprint(name)) }
 
 // Export saves an export, and checks it as the verifier will. The path has the whole file, or is left as it was.
+// A part has no report.
 func (g *Gateway) Export(ctx context.Context, o ExportOptions) (*export.Report, error) {
 	if info, err := os.Stat(o.Path); o.Path == "-" || err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("an export can go only to a plain file, and %s is none", o.Path)
+	}
+	if o.Parts != 0 && (o.Part < 1 || o.Part > o.Parts || o.Revision == 0) {
+		return nil, errors.New("all parts of an export must be given one revision, and each a number from 1 to their count")
 	}
 	shop := workshop(o.Path + ".partial")
 	header, err := g.header(o)
@@ -51,13 +57,15 @@ func (g *Gateway) Export(ctx context.Context, o ExportOptions) (*export.Report, 
 		return nil, err
 	}
 	err = each(ctx, len(shards), g.Parallel, func(ctx context.Context, i int) error {
-		if _, err := os.Stat(shop.file(shards[i])); err == nil {
+		if _, err := os.Stat(shop.file(shards[i])); err == nil || o.Parts != 0 && i%o.Parts != o.Part-1 {
 			return nil
 		}
 		return writeFile(shop.file(shards[i]), func(w io.Writer) error { return g.writeSection(ctx, w, shards[i], q) })
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w\nThe export is incomplete; --resume keeps the shards that are finished", err)
+	} else if o.Parts != 0 {
+		return nil, nil
 	}
 	newest, err := g.fetchCharter(ctx) // which has every member that has signed anything in the export
 	if err != nil {
