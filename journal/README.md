@@ -89,6 +89,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [beyond-memory.md](beyond-memory.md): reading ahead, caches, and the space and time that storage takes. *Partly superseded.*
 - [what-grows-with-the-data.md](what-grows-with-the-data.md): descriptors, an idle server's garbage, the scrubber's pass, and an import's memory.
 - [a-shard-at-its-real-size.md](a-shard-at-its-real-size.md): two million records in one shard, where a refill's time goes, and the format that we would build next.
+- [deleted-keys-and-earlier-versions.md](deleted-keys-and-earlier-versions.md): listings leap over deleted keys, and an export's pages bring their histories.
 - [what-has-expired.md](what-has-expired.md): the state says what has expired, and whose word counts where it cannot.
 
 **The charter and disasters**
