@@ -52,6 +52,7 @@ func (c *Copy) noteEdits(o *reference.Outcome) {
 	for _, edit := range o.Edits {
 		c.store.currents.Remove(c.currentKey(edit.Key))
 	}
+	c.pastEdits.note(o)
 	if len(o.Edits) > 0 {
 		c.open.edits = append(c.open.edits, entryEdits{o.Point.Index, o.Edits})
 	}

@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/reference/referencetest"
 )
 
 // A1740. A witness passes an answer that the version after it bears out.
@@ -55,5 +56,25 @@ func TestThePointOfARecentEntryCostsNoRead(t *testing.T) {
 	before := d.gets
 	if !s.Has(doubted) || d.gets != before {
 		t.Errorf("the entry is not found, or that took %d reads", d.gets-before)
+	}
+}
+
+func TestARecordThatWasLatelyOvertakenCostsNoRead(t *testing.T) {
+	u, d := newTruth(), &countingDisk{Disk: disk.NewMemory()}
+	u.put(0, 1, 1)
+	for range 3 {
+		u.add(700*time.Millisecond, u.client.Put(keyOf(0), "v", referencetest.Alone))
+	}
+	s := u.serverOn(d, 1<<20).follow(u.last())
+	s.commit()
+	for key, changes := range u.changes(u.last()) {
+		before, oldest := d.gets, changes[len(changes)-1].Record
+		if got, ok := s.Overtaken([]byte(key), oldest.Index); !ok || got != oldest || d.gets != before {
+			t.Errorf("the record is %+v (known: %v), after %d reads; want %+v", got, ok, d.gets-before, oldest)
+		}
+		u.add(time.Minute)
+		if _, ok := s.follow(u.last()).Overtaken([]byte(key), oldest.Index); ok {
+			t.Error("the edit is still kept after a minute")
+		}
 	}
 }

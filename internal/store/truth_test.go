@@ -276,6 +276,20 @@ func (s *server) checkHistories(t failer, since reference.Time) {
 			t.Fatalf("%s has only %d versions of %d", key, n, len(changes))
 		}
 		s.checkVersionsAfter(t, key, changes[0].Record.Link(), list)
+		s.checkOvertaken(t, key, changes)
+	}
+}
+
+// checkOvertaken wants no false record, at the first or the last entry at which each was the key's.
+func (s *server) checkOvertaken(t failer, key string, changes []reference.Change) {
+	t.Helper()
+	for _, change := range changes {
+		from, until := change.Old.Index, change.Record.Index
+		for _, index := range []uint64{from, until - 1} {
+			if got, ok := s.Overtaken([]byte(key), index); ok && from < until && got != change.Old {
+				t.Fatalf("after entry %d, %s had the record %+v, want %+v", index, key, got, change.Old)
+			}
+		}
 	}
 }
 
