@@ -17,7 +17,7 @@ const (
 	// The work takes one part in workShare of the server's goroutine, after a burst of workBurst.
 	workShare, workBurst = 5, 20 * time.Millisecond
 	// A task that has run for workSlice lets the server and the other accounts go on, before it takes its next entry.
-	workSlice = 5 * time.Millisecond
+	workSlice = time.Millisecond
 )
 
 // Bounds on what others can make a witness hold or do.

@@ -12,10 +12,13 @@ import (
 
 type clock struct {
 	docket.Host
-	now time.Duration
+	now  time.Duration
+	jobs []func() func()
 }
 
 func (c *clock) Now() time.Duration { return c.now }
+
+func (c *clock) Go(_ loop.Payer, job func() func()) { c.jobs = append(c.jobs, job) }
 
 // newWork returns work for members that are each a firm.
 func newWork(c *clock) *work {
@@ -30,6 +33,26 @@ func TestAPauseDuringOneTaskDoesNotDelayTheNext(t *testing.T) {
 	k.run()
 	if k.run(); !isDone {
 		t.Error("the challenge still waits")
+	}
+}
+
+func TestShortTasksHoldUpTheServerForOneSliceAndNeedNoTick(t *testing.T) {
+	const tasks, eachTakes = 100, workSlice / 10
+	c, done := new(clock), 0
+	k := newWork(c)
+	k.share = loop.TimeShare{Parts: workShare, Burst: workBurst}
+	for i := range tasks {
+		k.add(lane{cause: doubts}, task{id: wire.Hash{byte(i)}, do: func() { c.now, done = c.now+eachTakes, done+1 }})
+	}
+	c.Go(loop.Own, func() func() { return k.run })
+	for ; len(c.jobs) > 0; c.jobs = c.jobs[1:] {
+		began := c.now
+		if c.jobs[0]()(); c.now-began > workSlice {
+			t.Fatalf("the server has waited for %v", c.now-began)
+		}
+	}
+	if done != tasks {
+		t.Errorf("%d tasks of %d are done", done, tasks)
 	}
 }
 
