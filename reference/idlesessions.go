@@ -27,7 +27,8 @@ type visit struct {
 var visitsKey = kindHeader.mark(wire.Hash{3})
 
 func forgottenKey(client charter.ID) wire.Hash {
-	return kindVisit.mark(wire.Sum(wire.AppendUint([]byte("forgotten"), client)))
+	var buf [16]byte
+	return kindVisit.mark(wire.Sum(wire.AppendUint(append(buf[:0], "forgotten"...), client)))
 }
 
 // mayBeForgotten reports whether a write may have been decided in a session that is gone.

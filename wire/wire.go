@@ -9,6 +9,7 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -80,10 +81,15 @@ func (r *Reader) HasNewer() bool { return r.hasNewer }
 // Fail records that the input is malformed, unless an error came earlier.
 func (r *Reader) Fail(reason string) {
 	if r.err == nil {
-		r.err = fmt.Errorf("%w: %s", ErrMalformed, reason)
+		r.err = malformed(reason)
 	}
 	r.rest = nil
 }
+
+func malformed(reason string) error { return fmt.Errorf("%w: %s", ErrMalformed, reason) }
+
+// errNumber is made once, since the rules read an absent item as zeros for every write.
+var errNumber = malformed("a number that is cut short, too large or padded")
 
 // Err returns the first error so far.
 func (r *Reader) Err() error { return r.err }
@@ -140,7 +146,7 @@ func (r *Reader) Bool() bool {
 func (r *Reader) Uint() uint64 {
 	v, n := binary.Uvarint(r.rest)
 	if n <= 0 || (n > 1 && r.rest[n-1] == 0) {
-		r.Fail("a number that is cut short, too large or padded")
+		r.rest, r.err = nil, cmp.Or(r.err, errNumber)
 		return 0
 	}
 	r.rest = r.rest[n:]
