@@ -68,3 +68,34 @@ Busy shards are worse. These are single runs, and give how many of the spans too
 | `--shards 4 --retention 5s --history 5s` | 429 of 496; 3.2 | 439 of 495; 3.6 | | 951; 24 |
 
 In the last the witness used its whole fifth of the goroutine, as one stall of 10 ms in each tick. Freeing garbage there took over 1 ms in 106 ticks, and up to 4.9.
+
+## What was changed
+
+1. **Doubts are answered from edits.** The rules already note what each entry's edits have replaced. A copy now keeps those for 3 s ([pastedits.go](../internal/store/pastedits.go)).
+   The earlier trial kept replaced records from the entry's changes, which a false state root can make wrong. Edits are the trie's own items, so they are right in any state. Older doubts still search the versions.
+2. **The witness works for 1 ms at a time,** and not for up to 20 in each tick. It wakes itself for the rest, so its share is the same. That waking takes no worker, since rogues can keep all of those busy.
+3. **An absent number formats no error.** That was 9% of all allocated objects.
+
+Each row has the changes above it. *Busy* is the peak's command with `--shards 4 --duration 10s`. Other work shared the cores, and changed from one minute to the next.
+
+| Three runs in turns | Peak: µs a call | Writes' p99, ms | Busy: µs a call | Writes' p99, ms |
+|---|---|---|---|---|
+| Before | 83.4, 89.1, 84.7 | 51, 47, 46 | 82.8, 84.2, 85.9 | 231, 911, 57 |
+| 1 | 85.7, 84.6, 79.5 | 40, 41, 40 | 74.9, 69.8, 73.1 | 167, 60, 57 |
+| 2 | 85.8, 83.1, 83.4 | 50, 44, 40 | 95.5, 70.4, 75.2 | **9% failed**, 57, 45 |
+| 3 | 86.9, 83.2, 83.2 | 43, 40, 47 | | |
+
+The first change takes a seventh off both the peak's p99 and the cost of busy shards. **The others' gains, and any in the peak's cost, are within the noise of these runs.**
+Profiles see them better: doubts fell from 4.8 µs a call to 0.4, noting edits for them costs 0.3, and the third change saves about 1.
+
+We do not know why that one run failed calls, as it kept no logs. The runs beside it were also disturbed. Nine more with the second change, beside a test suite, failed no call and changed no epoch. Of three such runs without any change, one refused 27% as overload.
+
+## What is left
+
+A call still costs about 84 µs here, against a limit of 18 and a target of 50.
+
+- **The timer's system call,** 2.4 µs in all. Go's timer could fill in between readings, but each would then be wrong by some microseconds, and the bounds on the union's time allow only for a wrong rate. We left it.
+- **Polls** cost a councillor about 110 µs each, probably in wake-ups. We did not profile one.
+- **Checkpoints of busy shards** take 3 ms in two pieces, and claims up to 8 ms in a batch. Neither was changed.
+- **A value that is not cached** may still be read on the deciding goroutine, while the disk's reads seem not to wait. All such reads are 1.1 µs a call.
+- The large parts are those of [the budget](the-budget-of-a-call.md): in the first profile here, system calls took 11 µs, SHA-256 8, verifying 7 and allocation 6. Most go by entries, vouches and batches, so they need costs for each server and not for each shard.
