@@ -125,6 +125,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [coordinator.md](coordinator.md): the order in which a transaction takes its shards, and what a payment costs. *Partly superseded.*
 - [payments-rounds.md](payments-rounds.md): a profile of payments, when they take a fourth round, and why the gate opens no faster.
 - [ending-abandoned-transactions.md](ending-abandoned-transactions.md): one participant gathers the votes, and a server bounds its errands.
+- [gets-take-no-locks.md](gets-take-no-locks.md): how a get of a busy account is fresh without a lock.
 - [the-deciding-shard.md](the-deciding-shard.md): why one named shard decides each transaction, and why the others still keep its outcome.
 - [faster-payments.md](faster-payments.md): the roofline of a payment, three rounds or four, and why its p99 is still missed.
 
@@ -326,7 +327,7 @@ The manual lists [those that are open](../docs/known-issues.md).
 - [bug-w2392-quorum-of-retired-councillors.md](bug-w2392-quorum-of-retired-councillors.md): `CatchUp` asked no server once councillors had answered that were all retired.
 - [bug-w2012-memo-on-the-wrong-key.md](bug-w2012-memo-on-the-wrong-key.md): every try names the lowest key, and repeats still find the memos of older gateways.
 - [bug-w2007-refused-leaves-a-memo.md](bug-w2007-refused-leaves-a-memo.md): a try that only reads is in doubt too, if it has an idempotency key.
-- [bug-k6-get-amid-adds.md](bug-k6-get-amid-adds.md): a key that is never free is read under a lock.
+- [bug-k6-get-amid-adds.md](bug-k6-get-amid-adds.md): a key that is never free was read under a lock.
 - [bug-l1520-restarts-push-out-a-seal.md](bug-l1520-restarts-push-out-a-seal.md): after 64 restarts, the councillors could not show a disk to be old.
 - [bug-l1521-a-backup-from-before-a-recover.md](bug-l1521-a-backup-from-before-a-recover.md): the last copy of a shard was shown as frozen, and offered as no base.
 - [bug-l1522-disks-of-an-abandoned-successor.md](bug-l1522-disks-of-an-abandoned-successor.md): a successor that was founded again could not take the disks that the first had adopted.

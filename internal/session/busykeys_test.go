@@ -1,7 +1,6 @@
 package session_test
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
@@ -54,14 +53,16 @@ func (b *bank) pay(by int64, ahead time.Duration) (finish func()) {
 func TestAGetShowsNoPaymentWithoutOneThatWasSeenBeforeItBegan(t *testing.T) {
 	b := newBank(t, 3)
 	finishOldest := b.pay(0, 0)
-	reading := b.start(get(b.key(0, "account")))
-	b.run(100 * time.Millisecond)
 	finishSeen := b.pay(-10, 900*time.Millisecond)
 	b.decide(b.foreign(nil, b.add(0, 7)), 0)
-	finishOldest()
 	b.run(100 * time.Millisecond)
 	last := b.foreign(nil, b.add(0, 0), b.add(2, 0))
 	vote := b.carry(last, 0, 0)
+	b.run(850 * time.Millisecond) // the payment's revision has passed, so its caller may have heard
+	reading := b.start(get(b.key(0, "account")))
+	b.run(100 * time.Millisecond)
+	finishOldest()
+	b.run(100 * time.Millisecond)
 	finishSeen()
 	b.run(100 * time.Millisecond)
 	b.carry(last, 0, 0, b.decide(last, 0, vote))
@@ -101,20 +102,32 @@ func (b *bank) readBusyAccount(op session.Op, n int) (reads []*outcome, free fun
 	return reads, free
 }
 
-func TestGetsOfABusyAccountShareALockAndHaveReceipts(t *testing.T) {
+func TestGetsOfABusyAccountTakeNoLockAndHaveReceipts(t *testing.T) {
 	b := newBank(t, 2)
 	reads, free := b.readBusyAccount(get(b.key(0, "account")), 30)
+	next := b.pay(-1, 0)
 	free()
 	for _, o := range reads {
 		_, err := evidence.Judge(b.union.Charter(), b.wait(o, nil).Receipt())
-		b.must(err)
-		plain := b.do(get(b.key(0, "account")))
-		if !bytes.Equal(o.Value, plain.Value) || o.Revision != plain.Revision || o.Salt != plain.Salt || o.Writer != plain.Writer || o.Vouches() == nil {
-			t.Errorf("under a lock the get gives %+v, and otherwise %+v", o.Result, plain.Result)
+		if b.must(err); string(o.Value) != "98" && string(o.Value) != "99" {
+			t.Errorf("the get gives %s", o.Value)
 		}
 	}
-	if b.expectBalances("98", "102"); b.attempts() != 2 {
+	if next(); b.attempts() != 0 {
 		t.Errorf("%d gets took %d locks", len(reads), b.attempts())
+	}
+	b.expectBalances("97", "103")
+}
+
+func TestAGetOfABusyAccountGivesTheWholeRecord(t *testing.T) {
+	b := newBank(t, 2)
+	finish := b.pay(-1, 0)
+	o := b.start(get(b.key(0, "account")))
+	b.run(500 * time.Millisecond)
+	b.pay(-1, 0) // it stays pending
+	finish()
+	if b.wait(o, nil); string(o.Value) != "99" || !o.Found || o.Version != 2 || o.Revision > o.Index || o.Writer != b.union.Charter().Named("c2").ID || o.Vouches() == nil {
+		t.Errorf("the get gives %+v", o.Result)
 	}
 }
 
@@ -122,9 +135,10 @@ func TestTheHeadsOfABusyAccountAreFresh(t *testing.T) {
 	b := newBank(t, 2)
 	heads := session.Op{Kind: reference.Get, Key: b.add(0, 0).Key, Heads: true}
 	reads, free := b.readBusyAccount(heads, 1)
+	got := b.wait(reads[0], nil)
 	free()
-	if got := b.wait(reads[0], nil); got.Heads.OfKey != b.do(heads).Heads.OfKey || got.Signed() == nil {
-		t.Errorf("the heads are %+v", got.Result)
+	if newest := b.do(get(string(heads.Key))); got.Heads.OfKey.Revision <= newest.Created || got.Heads.OfKey.Revision >= newest.Revision || got.Signed() == nil {
+		t.Errorf("the heads are %+v, and not those after the payment that was made before the read", got.Heads)
 	}
 	b.expectBalances("98", "102")
 }
@@ -137,11 +151,13 @@ func TestAGetTakesNoLockBehindAStalledPayment(t *testing.T) {
 	}
 }
 
-func TestGetsThatWaitForALockEndInTimeOrWithTheirSession(t *testing.T) {
+func TestGetsThatWaitForAPaymentEndInTimeOrWithTheirSession(t *testing.T) {
 	for _, closes := range []bool{false, true} {
 		b := newBank(t, 2)
-		reads, _ := b.readBusyAccount(get(b.key(0, "account")), 3)
-		if closes {
+		b.pay(-1, 0)
+		account := get(b.key(0, "account"))
+		reads := []*outcome{b.start(account), b.start(account), b.start(account)}
+		if b.run(200 * time.Millisecond); closes {
 			b.s.Abandon()
 		} else {
 			b.run(timeout)
