@@ -1,6 +1,6 @@
 # A batch interval that follows the load
 
-> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design. Its mark then: Partly superseded by [one-thread.md](one-thread.md): a large machine now batches sooner, a surge is followed faster, and a batch can run on one thread.
+> **Partly superseded** by [own-backlog.md](own-backlog.md): the machine's load is no longer read. Also by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design. Its mark then: Partly superseded by [one-thread.md](one-thread.md): a large machine now batches sooner, a surge is followed faster, and a batch can run on one thread.
 
 ## The problem
 

@@ -7,6 +7,22 @@ import (
 	"quayside.example/ledgerwatch/internal/tuning"
 )
 
+// queueing is the load of a process that takes turns of 200 µs on a processor which is busy for that share of the time.
+func queueing(share float64) tuning.Load {
+	share = min(share, 0.99)
+	return tuning.Load{Wait: time.Duration(float64(200*time.Microsecond) * share * share / (1 - share))}
+}
+
+func TestAProcessThatFillsItsProcessorsBatchesThoughItNeverWaits(t *testing.T) {
+	p := Pace{Shortest: time.Millisecond, Longest: 10 * time.Millisecond}
+	for now := time.Duration(0); now < 5*time.Second; now += readLoadEvery {
+		p.note(now, tuning.Load{Use: 0.9})
+	}
+	if p.Interval() != p.Longest {
+		t.Errorf("the interval is %v", p.Interval())
+	}
+}
+
 // The machine here has some work that no batching saves, and some for each batch.
 func TestThePaceSettlesWithoutSwinging(t *testing.T) {
 	p, now := Pace{Shortest: time.Millisecond, Longest: 10 * time.Millisecond}, time.Duration(0)
@@ -15,13 +31,13 @@ func TestThePaceSettlesWithoutSwinging(t *testing.T) {
 		least, most       time.Duration
 	}{
 		{0.1, 0.2, 0, 0},
-		{0.3, 2, 3 * time.Millisecond, 5 * time.Millisecond},
+		{0.3, 2, 3 * time.Millisecond, 6 * time.Millisecond},
 		{0.9, 1, 10 * time.Millisecond, 10 * time.Millisecond},
 		{0.1, 0.2, 0, 0},
 	} {
 		for began := now; now < began+6*time.Second; now += time.Millisecond {
 			if p.due(now) {
-				p.note(now, tuning.Load{Share: min(1, c.work+c.batchMillis/(1000*max(p.Interval(), p.Shortest).Seconds())), Processors: 32})
+				p.note(now, queueing(c.work+c.batchMillis/(1000*max(p.Interval(), p.Shortest).Seconds())))
 			}
 			if got := p.Interval(); now >= began+2*time.Second && (got < c.least || got > c.most) {
 				t.Fatalf("%+v: the interval is %v after %v", c, got, now-began)
@@ -35,7 +51,7 @@ func TestThePaceFollowsASurgeAtOnceButNotABurst(t *testing.T) {
 	run := func(share float64, lasts time.Duration) {
 		for end := now + lasts; now < end; {
 			if now += time.Millisecond; p.due(now) {
-				p.note(now, tuning.Load{Share: share, Processors: 32})
+				p.note(now, queueing(share))
 			}
 		}
 	}
@@ -54,7 +70,7 @@ func TestThePaceGoesBeyondItsLongestOnlyWhileThatLeavesTheMachineFull(t *testing
 	settle := func(share float64) time.Duration {
 		for range 50 {
 			now += readLoadEvery
-			p.note(now, tuning.Load{Share: share, Processors: 5})
+			p.note(now, queueing(share))
 		}
 		return p.Interval()
 	}

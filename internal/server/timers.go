@@ -40,7 +40,7 @@ const (
 )
 
 const (
-	// The batch interval lies between these, by the machine's load.
+	// The batch interval lies between these, by the process's own backlog.
 	shortestInterval, longestInterval = 500 * time.Microsecond, 6 * time.Millisecond
 	// What a batch may spend on filling and catching up lies between these.
 	shortestSlice, longestSlice = 2 * time.Millisecond, 20 * time.Millisecond

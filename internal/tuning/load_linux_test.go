@@ -1,19 +1,30 @@
 package tuning
 
 import (
+	"os"
 	"testing"
 	"time"
 )
 
-func TestLoadIsThatOfTheAllowedProcessorsAlone(t *testing.T) {
-	const before = "cpu  9 9 9 9 9\ncpu0 0 0 0 500 0\ncpu1 0 0 0 500 0\ncpu2 0 0 0 500 0\nintr 1\n"
-	// In one second: the first is full, the second has work of low priority, and the third is idle or waits for the disk for half of it.
-	const after = "cpu  9 9 9 9 9\ncpu0 100 0 0 500 0\ncpu1 0 100 0 500 0\ncpu2 50 0 0 530 20\nintr 1\n"
-	for mask, want := range map[int]float64{0b001: 1, 0b010: 0, 0b100: 0.5, 0b101: 0.75, 0: 0} {
-		allowed := func(cpu int) bool { return mask>>cpu&1 == 1 }
-		got := machineSupply([]byte(after), allowed, 8*time.Second).share(machineSupply([]byte(before), allowed, 7*time.Second), time.Second)
-		if got != want {
-			t.Errorf("processors %03b: the load is %v, not %v", mask, got, want)
+func TestTheKernelsCountOfTurnsIsRead(t *testing.T) {
+	if text, _ := os.ReadFile("/proc/self/schedstat"); len(text) <= len("0 0 0\n") {
+		t.Skip("this kernel keeps no such count")
+	}
+	if got := readTurns(); got.count == 0 {
+		t.Errorf("the threads have had %+v", got)
+	}
+}
+
+func TestALoadIsWhatHappenedBetweenTwoReadings(t *testing.T) {
+	before := LoadMeter{time.Unix(1, 0), time.Second, turns{100, time.Second}}
+	for after, want := range map[turns]Load{
+		{110, 1020 * time.Millisecond}: {0.5, 2 * time.Millisecond},
+		{100, time.Second}:             {0.5, 0},
+		{110, time.Millisecond}:        {0.5, 0}, // a thread has ended
+	} {
+		m := LoadMeter{time.Unix(2, 0), 3 * time.Second, after}
+		if got := m.since(before, 4); got != want {
+			t.Errorf("after %+v the load is %+v, and not %+v", after, got, want)
 		}
 	}
 }

@@ -2,6 +2,4 @@
 
 package tuning
 
-import "time"
-
-func (*LoadMeter) shared(time.Time) (machine, quota supply) { return machine, quota }
+func readTurns() turns { return turns{} }
