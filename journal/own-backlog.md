@@ -39,6 +39,9 @@ In the peak's second run 31% of the calls failed. The load average rose from 104
 To check, twenty busy loops were started on the five cores in mid-run. Both designs then failed calls: 15%, 28% and 13% by the machine's load, and 24%, 20% and 28% by waits. The new one may be the worse there.
 No answer was wrong in any run.
 
+A gateway that started on two cores, and was then given four, used four during an import in two runs of four. In the others it stayed on two, as did one that started on four, in one run of two, before this change and after it.
+So the old limit is gone, but an import does not always make a gateway ask for more than two.
+
 ## What failed
 
 - **Eight waits** gave the shortest medians, at 40 to 55% more for each call.
