@@ -383,7 +383,6 @@ func TestLongASuccessorKeepsAllThatAFollowerHas(t *testing.T) {
 func loseCouncil(t *testing.T, survivors func(*scene) []string) {
 	s := newScene(t, 5, 5)
 	kept, all := survivors(s), []string{"s1", "s2", "s3", "s4", "s5"}
-	s.wipe(s.councillors()...)
 	s.put("early")
 	s.put("late")
 	images := map[string]string{}
@@ -391,6 +390,7 @@ func loseCouncil(t *testing.T, survivors func(*scene) []string) {
 		images[name] = filepath.Join(t.TempDir(), name)
 		s.must(os.CopyFS(images[name], os.DirFS(s.DataDir(name))))
 	}
+	s.wipe(s.councillors()...)
 	s.wipe(all...)
 	var manifests []*backup.Manifest
 	for name, image := range images {
