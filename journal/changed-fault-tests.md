@@ -25,6 +25,8 @@ Rules 5 replaced the union's time, the commit of transactions and the fate of la
 - A leap that two councillors have taken is followed (H3460).
 - A transaction that is prepared everywhere is aborted if its coordinator dies. One that is decided must still commit.
 
+Four tests still assumed the old time. Two wrote after the whole council had stopped, and now write first. Two rotated councillors' keys at their old addresses, which leaves too few to hand over the time.
+
 The other changes follow their mechanisms, or are stricter. Tests of serving under rules 1 to 4 went with that code, and most now run under rules 5.
 
 ## What no test reaches
@@ -32,3 +34,8 @@ The other changes follow their mechanisms, or are stricter. Tests of serving und
 - `ErrFalselyShort` (W3470), which needs a shortfall that was judged under rules 3.
 - A chain whose first memo lapses before its last (W2209).
 - The simulator no longer switches rules amid a storm. Only stored unions and `TestLongUpgrade` cross the switch with faults.
+
+## The check from outside
+
+The 183 scenarios that CI could draw then were played with seed 1, up to six at a time on six cores of a busy machine. No answer was wrong, and nothing was lost.
+Only `firm-returns` broke a promise: a returned server was still filling after 60 s (H2110). Side by side it then took 42 s, and 51 s at 63a61d31. So the margin is as thin as before, and CI does not draw it.
