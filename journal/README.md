@@ -177,6 +177,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [deploying.md](deploying.md): trying the systemd units and the dashboard, and what is still untried. *Partly superseded.*
 - [comparisons.md](comparisons.md): measuring against etcd, and against no accountability. *Partly superseded.*
 - [own-backlog.md](own-backlog.md): the batch interval follows a process's own wait for a processor.
+- [the-peak-under-rules-5.md](the-peak-under-rules-5.md): the full peak in turns with 63a61d31, and what each later change gained there.
 - [batch-interval.md](batch-interval.md): idle processors buy latency, and a crowded machine batches. *Partly superseded.*
 - [one-thread.md](one-thread.md): a whole batch on one thread, following a surge, and the evidence for each tuning trick. *Partly superseded.*
 - [beats.md](beats.md): reading all connections at once, and not as frames come. *Partly superseded.*
