@@ -19,4 +19,6 @@ The comparing of values moved to package `comparing`, so that the real code runs
 | L2004 | Missed | Noticed | Not tried |
 | W2007, W1222 | Missed, so their plants were dropped | | Not tried |
 
+Under rules 5 the plant of L2008 has memos lapse by the clock, not by age. Its older form is aimed at a test of rules 4. Storms no longer noticed `forget-peers` within ten minutes, so it has a script.
+
 The other mends have only their own tests.

@@ -90,7 +90,7 @@ var plants = []plant{
 	paying("reserve", always("reference/adds.go", "«worst+add.By >= floor»")),
 	paying("add-order", never("reference/adds.go", "(v.Revision); «i > 0»")),
 	paying("fresh-wait", always("internal/session/locks.go", "«p.Ahead == 0»")).alsoIn("mixed-races"), // K6
-	paying("forget-peers", never("reference/forget.go", "«slices.ContainsFunc(k.shards, mayAsk)»")),
+	aimed("forget-peers", "TestADeciderRemembersACommitUntilItsPeersKnowOfIt", never("reference/forget.go", "«slices.ContainsFunc(k.shards, mayAsk)»")),
 	paying("resolve", never("internal/member/resolver.go", "«records.HasLocks()»")),
 	aimed("lobby", "TestNothingStarvesOnAnAccountThatIsNeverFree", never("internal/member/lobby.go", "«len(y.wanted) > 0»")),
 
@@ -98,7 +98,8 @@ var plants = []plant{
 	undoing("W2005", 0, always("reference/adds.go", "«best+add.By <= ceiling»")).alsoIn("mixed-races"),
 	undoing("W2011", 1, never("reference/idempotency.go", "«m.terms.Member(client).Standing == charter.Active»")).alsoIn("mixed-races"),
 	undoing("W2012", 1, always("internal/comparing/memos.go", "«slices.ContainsFunc(slices.Collect(try.Keys), isKey)»")).alsoIn("mixed-races"),
-	undoing("L2008", 0, never("reference/idempotency.go", "«h.clock.Sub(from) > longestStep»")).alsoIn("mixed-time"),
+	undoing("L2008", 0, before("reference/idempotency.go", "return made < m.aging().memos", "return m.header.clock.Sub(made) > m.memoLife()")).alsoIn("mixed-time"),
+	aimed("L2008-rules-4", "TestALeapIsRememberedAcrossACheckpoint", never("reference/idempotency.go", "«h.clock.Sub(from) > longestStep»")).in("./reference"),
 	aimed("L2004", "TestARecoveryTearsNoPaymentBetweenOtherShards/paid1/the_lost_shard_decides", never("reference/doubt.go", "«v.State == Forgotten && era != 0»")),
 	aimed("H2001", "TestTheCostOfEndingATransactionGrowsLinearlyWithItsShards", never("internal/member/ending.go", "if «e.txn.HasDecider()» {")),
 	aimed("H2002", "TestAnUndecidedAddEndsThoughManyOlderOnesWaitForIt", before("internal/member/resolver.go", "r.endings = nil", "list = list[:min(len(list), 256)]")),
