@@ -3,6 +3,8 @@ package gateway_test
 import (
 	"fmt"
 	"net/http"
+	"net/url"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -69,6 +71,32 @@ func TestAPrefixIsListedBehindMoreDeletedKeysThanThereIsTimeFor(t *testing.T) {
 	eventually(t, "HTTP sends its caller on", func() bool {
 		got := d.send("GET", fmt.Sprint(gateway.RangePath, "?prefix=q/&limit=1&revision=", revision), nil)
 		return got.code == http.StatusTemporaryRedirect && strings.Contains(got.header.Get("Location"), "after=q")
+	})
+}
+
+// The first claim ends among deleted keys, and no further one arrives.
+func TestAFreshListingIsSentOnAtItsRevision(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	door{t, g}.put("q/a", "deleted")
+	door{t, g}.put("q/c", "live")
+	deleted := must(dial(t, g, nil).Delete(t.Context(), "q/a")).Header.Revision
+	u.Lose(func(_ string, f frame.Frame) bool {
+		ask, ok := f.(*frame.ClaimsAsk)
+		if !ok || len(ask.Query.Spans) == 0 {
+			return false
+		}
+		ask.Stop = "q/b"
+		return ask.Parts[0].Start >= ask.Stop
+	})
+	cfg := u.config(t, "c5")
+	cfg.Timeout = 500 * time.Millisecond
+	d := door{t, open(t, cfg)}
+	eventually(t, "HTTP sends its caller on, at a revision that has the delete", func() bool {
+		got := d.send("GET", gateway.RangePath+"?prefix=q/&limit=1", nil)
+		query := must(url.Parse(got.header.Get("Location"))).Query()
+		revision, _ := strconv.ParseInt(query.Get("revision"), 10, 64) // 0 if it names none
+		return got.code == http.StatusTemporaryRedirect && query.Has("after") && revision >= deleted
 	})
 }
 

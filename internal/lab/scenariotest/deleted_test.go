@@ -14,8 +14,14 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-// K26. Each try has time for only a few rounds, and each claim for a dozen keys. The keys have been written since, so no member can leap over them.
-func TestAListingKeepsItsProgressAmongDeletedKeys(t *testing.T) {
+// K26. The keys have been written since, so no member can leap over them.
+func TestAListingKeepsItsProgressAmongDeletedKeys(t *testing.T) { listAmongDeletedKeys(t, false) }
+
+// The keys are written again after the first unfinished page, and must not show.
+func TestAnUnfinishedListingKeepsItsFreshRevision(t *testing.T) { listAmongDeletedKeys(t, true) }
+
+// Each try has time for only a few rounds, and each claim for a dozen keys.
+func listAmongDeletedKeys(t *testing.T, isFresh bool) {
 	play(t, sim.Setting{Shards: 3}, func(s *scene) {
 		const keys = 300
 		s.writeMany(reference.Put, keys)
@@ -26,7 +32,12 @@ func TestAListingKeepsItsProgressAmongDeletedKeys(t *testing.T) {
 			want = append(want, string(numberedKey(i)))
 			revision = s.put(alice, string(numberedKey(i)), "v")
 		}
-		s.writeMany(reference.Put, keys)
+		first := session.Range{Span: everything, Limit: 2, Revision: revision}
+		if isFresh {
+			first.Revision, first.From, want = 0, string(numberedKey(4)), want[2:]
+		} else {
+			s.writeMany(reference.Put, keys)
+		}
 		rounds := map[any]bool{}
 		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
 			if ask, ok := f.(*frame.ClaimsAsk); ok {
@@ -45,12 +56,17 @@ func TestAListingKeepsItsProgressAmongDeletedKeys(t *testing.T) {
 			return s.Session(bob).Range(r, second, done)
 		}
 		unfinishedPages := 0
-		for page := (&session.Listing{More: true, Next: session.Range{Span: everything, Limit: 2, Revision: revision}}); page.More; {
+		for page := (&session.Listing{More: true, Next: first}); page.More; {
 			var err error
 			page, err = outcomeOf(s, briefly, page.Next)
 			if unfinished, ok := errors.AsType[*session.UnfinishedError](err); ok && unfinishedPages < keys {
 				page = &unfinished.Listing
-				unfinishedPages++
+				if unfinishedPages++; isFresh && unfinishedPages == 1 {
+					s.writeMany(reference.Put, keys)
+				}
+				if page.Revision < revision || page.Next.Revision != page.Revision {
+					s.Errorf("an unfinished page at %d goes on at %d, after a write at %d", page.Revision, page.Next.Revision, revision)
+				}
 			} else if err != nil {
 				s.Fatal(err)
 			}
