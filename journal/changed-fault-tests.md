@@ -27,6 +27,8 @@ Rules 5 replaced the union's time, the commit of transactions and the fate of la
 
 Four tests still assumed the old time. Two wrote after the whole council had stopped, and now write first. Two rotated councillors' keys at their old addresses, which leaves too few to hand over the time.
 
+A second reading took in those four, and the tests of busy keys, of `torn`, of the switch and of K26. Only K26's had lost a demand, that an unfinished page of a fresh listing keeps its revision. `TestAnUnfinishedListingKeepsItsFreshRevision` and `TestAFreshListingIsSentOnAtItsRevision` make it again.
+
 The other changes follow their mechanisms, or are stricter. Tests of serving under rules 1 to 4 went with that code, and most now run under rules 5.
 
 ## What no test reaches
@@ -39,3 +41,5 @@ The other changes follow their mechanisms, or are stricter. Tests of serving und
 
 The 183 scenarios that CI could draw then were played with seed 1, up to six at a time on six cores of a busy machine. No answer was wrong, and nothing was lost.
 Only `firm-returns` broke a promise: a returned server was still filling after 60 s (H2110). Side by side it then took 42 s, and 51 s at 63a61d31. So the margin is as thin as before, and CI does not draw it.
+
+`mixed-time` twice had its wide probe refused for a minute (H1502), with several unions on four cores. On 32 it held at seeds 1 to 3.
