@@ -37,7 +37,8 @@ func (s *scrubber) due() bool { return !time.Now().Before(s.at) }
 func (s *scrubber) resume(r *reading) error {
 	return r.fromIndex(scrubKey, func(stored []byte) error {
 		if len(stored) >= 4 {
-			s.last, s.next = binary.BigEndian.Uint32(stored), bytes.Clone(stored[4:])
+			// The lack of a key is nil: under the race detector, Pebble panics at a bound that is merely empty.
+			s.last, s.next = binary.BigEndian.Uint32(stored), append([]byte(nil), stored[4:]...)
 		}
 		return nil
 	})
