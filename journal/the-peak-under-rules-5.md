@@ -28,3 +28,12 @@ The first two rows are one pair, and the last two another. The first run of 63a6
 - The witness's changes saved about 3 µs, going by two different pairs.
 - The new pace cost a fifth more on five shared cores, but nothing here. Its p99 was lower in two turns of three, which three runs cannot tell from chance.
 - **The targets are missed:** the cost is twice 50 µs, and the best p99 over three times 35 ms. The stalls behind the worst runs are untraced. The largest step that is left is to pay for each server, and not for each shard.
+
+## Beside payments, as a firm dies
+
+The same union took 100,000 calls a second for 30 s, and 1,000 payments a second among 1,000 accounts. A firm was killed after 10 s. No call or payment failed, and every answer and balance was right.
+
+| Build | Failover, s | Writes' p99, ms | Median payment, ms | Payments' p99, ms |
+|---|---|---|---|---|
+| 63a61d31 | 0.75, 0.51, 0.57 | 302, 62, 60 | 98, 70, 67 | 415, 186, 195 |
+| 0b5771d8 | 0.67, 0.57, 0.53 | 95, 72, 66 | 54, 49, 50 | 200, 141, 139 |
