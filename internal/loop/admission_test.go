@@ -26,20 +26,23 @@ func fill(l *Loop, firm charter.Firm, calls int) (joined int) {
 	}
 }
 
+// The time is simulated, since a firm is charged for any pause of the process during its turn.
 func TestFirmsGetEqualSharesWhateverTheSizeOfTheirBatches(t *testing.T) {
-	l, sizes := newAdmission(), []int{1, 50, frame.MaxCalls}
-	var served [3]int
-	for range 2000 {
-		for firm, calls := range sizes {
-			fill(l, charter.Firm(firm), calls)
+	synctest.Test(t, func(t *testing.T) {
+		l, sizes := newAdmission(), []int{1, 50, frame.MaxCalls}
+		var served [3]int
+		for range 2000 {
+			for firm, calls := range sizes {
+				fill(l, charter.Firm(firm), calls)
+			}
+			l.Admit(100, func(from transport.Peer, _ frame.Frame) { served[from.Member] += sizes[from.Member] })
 		}
-		l.Admit(100, func(from transport.Peer, _ frame.Frame) { served[from.Member] += sizes[from.Member] })
-	}
-	for _, n := range served {
-		if n == 0 || max(n-served[0], served[0]-n) > frame.MaxCalls+quantum {
-			t.Fatalf("served %v", served)
+		for _, n := range served {
+			if n == 0 || max(n-served[0], served[0]-n) > frame.MaxCalls+quantum {
+				t.Fatalf("served %v", served)
+			}
 		}
-	}
+	})
 }
 
 func TestALongLineTurnsAwayItsOwnFirmOnly(t *testing.T) {
