@@ -82,10 +82,14 @@ func (s *siege) checkAllEvidence(frames []frame.Frame) {
 		default:
 			continue
 		}
-		if _, err := evidence.Decode(s.Charter.Union(), file); err != nil {
-			s.Errorf("the evidence with the tag %c would be dropped: %v", file[tagAt], err)
+		tag := file[tagAt]
+		if tag == '5' { // which goes before the tag of an item with a stamp
+			tag = file[tagAt+1]
 		}
-		isSent[file[tagAt]] = true
+		if _, err := evidence.Decode(s.Charter.Union(), file); err != nil {
+			s.Errorf("the evidence with the tag %c would be dropped: %v", tag, err)
+		}
+		isSent[tag] = true
 	}
 	for tag := range byte(255) {
 		if kind := evidence.KindOf(append(file[:tagAt:tagAt], tag)); kind != 0 && !isSent[tag] {
