@@ -67,6 +67,22 @@ func TestEtcdsGoClientGoesRoundAGatewayThatIsCutOff(t *testing.T) {
 	}
 }
 
+// Its servers still answer now and then, and what it knows of the time lasts a little longer.
+func TestAGatewayThatHasLostTheCouncillorsGoesOnSendingWritesAway(t *testing.T) {
+	t.Parallel()
+	u := union{labtest.InProcess(t, 4, 4, 5, 1)}
+	cfg, cut := u.severable(t, "c5")
+	ailing := door{t, open(t, cfg)}
+	ailing.put("k", "v")
+	cut(u.Charter.Councillors())
+	eventually(t, "it sends writes away", func() bool { return ailing.Handicap() != "" })
+	for i := range 200 {
+		if time.Sleep(20 * time.Millisecond); ailing.Handicap() == "" {
+			t.Fatalf("it takes writes again at look %d", i)
+		}
+	}
+}
+
 func TestToolsNginxGoesRoundAGatewayThatIsCutOff(t *testing.T) {
 	t.Parallel()
 	labtest.Tool(t, "nginx")

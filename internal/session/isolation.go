@@ -12,7 +12,7 @@ type Isolation uint8
 // The isolations.
 const (
 	InTouch     Isolation = iota
-	WithoutTime           // it hears servers, but has long been without the union's time, and so cannot write
+	WithoutTime           // it hears servers, but has lost the councillors or has long been without the union's time, and so cannot write
 	Alone                 // it hears no server
 )
 
@@ -20,11 +20,16 @@ const (
 type silences struct {
 	anybody, servers, time time.Duration
 	tickedAt               time.Duration
+	// lostCouncil says that it has heard no councillor since it was alone. What it knows of the time is then about to lapse.
+	lostCouncil bool
 }
 
 func (s *Session) endSilence(from charter.ID) {
 	if s.silences.anybody = 0; s.silences.servers > 0 && s.charter().Is(from, charter.Server) {
 		s.silences.servers = 0
+	}
+	if s.silences.lostCouncil && s.charter().Is(from, charter.Councillor) {
+		s.silences.lostCouncil = false
 	}
 }
 
@@ -32,6 +37,7 @@ func (s *Session) tickSilences(now time.Duration) {
 	q := &s.silences
 	passed := min(now-q.tickedAt, 2*TickEvery)
 	q.anybody, q.servers, q.time, q.tickedAt = q.anybody+passed, q.servers+passed, q.time+passed, now
+	q.lostCouncil = q.lostCouncil || q.anybody >= aloneAfter
 	if s.knowsTime() {
 		q.time = 0
 	}
@@ -43,7 +49,7 @@ func (s *Session) Isolation() Isolation {
 	case !s.watching.on:
 	case q.anybody >= aloneAfter || q.servers >= partlyAloneAfter:
 		return Alone
-	case q.time >= partlyAloneAfter:
+	case q.time >= partlyAloneAfter || q.lostCouncil:
 		return WithoutTime
 	}
 	return InTouch
