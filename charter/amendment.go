@@ -29,7 +29,7 @@ var (
 // [keys.ForAmendment], the hash of
 //
 //	"ledgerwatch amendment 2" previous number
-//	list of changes (kind, name, firm, key, address, term, base, list of rules, shard, epoch, list of seats)
+//	list of changes (kind, name, firm, key, address, term, base, list of rules, shard, epoch, list of seats, and any extras)
 //
 // where previous is the [Charter.Hash] of the version before, and all but the
 // numbers is text as in the file. It needs a quorum of the firms before it, with their keys

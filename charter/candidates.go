@@ -15,18 +15,29 @@ func (c *Charter) Candidates(s Shard) []ID {
 	return c.layout.candidates[s]
 }
 
-// listCandidates takes as successors the servers of other firms that are nearest to the leader, round the ring.
-// The shards of one home begin with each of those in turn, so that the seats of a server that fails are shared among them all.
+// nearestStandIns returns the servers of other firms that are nearest to a home's leader, round the ring.
+func (c *Charter) nearestStandIns(home [Seats]ID) (next []ID) {
+	for _, id := range c.layout.nearest[home[0]] {
+		if Seats+len(next) < MaxCandidates && c.fits(id, others(home, 0)) {
+			next = append(next, id)
+		}
+	}
+	return next
+}
+
+// listCandidates has the shards of one home begin with each of its successors in turn, so that the seats of a server that fails are shared among them all.
 func (c *Charter) listCandidates() {
-	l, turns := c.layout, map[[Seats]ID]int{}
+	l, turns, successors := c.layout, map[[Seats]ID]int{}, map[[Seats]ID][]ID{}
+	standIns := c.nearestStandIns
+	if slices.ContainsFunc(l.ring, func(p stop) bool { return c.Member(p.id).Site != "" }) {
+		standIns = c.standInsBySite
+	}
 	l.candidates = make([][]ID, len(l.home))
 	for s, home := range l.home {
-		var next []ID
-		for _, id := range l.nearest[home[0]] {
-			if Seats+len(next) < MaxCandidates && c.fits(id, others(home, 0)) {
-				next = append(next, id)
-			}
+		if turns[home] == 0 {
+			successors[home] = standIns(home)
 		}
+		next := successors[home]
 		first := turns[home] % max(len(next), 1)
 		l.candidates[s] = slices.Clip(slices.Concat(home[:], next[first:], next[:first]))
 		turns[home]++

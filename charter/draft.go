@@ -52,12 +52,13 @@ type DraftFirm struct {
 	Key  string `json:"key"`
 }
 
-// A DraftMember is a server, a councillor, or a client, which has no address.
+// A DraftMember is a server, a councillor, or a client, which has no address or site.
 type DraftMember struct {
 	Name    string `json:"name"`
 	Firm    string `json:"firm"`
 	Key     string `json:"key"`
 	Address string `json:"address,omitempty"`
+	Site    string `json:"site,omitempty"`
 }
 
 // DraftLimits are the [Limits] in a file. Zero means the default.

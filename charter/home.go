@@ -29,6 +29,7 @@ func (c *Charter) Home(s Shard) [Seats]ID {
 // A mover works out the shards' homes after an amendment.
 type mover struct {
 	*amending
+	*spreader
 	home [][Seats]ID
 	load []int // by ID
 	fair int
@@ -42,7 +43,7 @@ func (m *mover) cost(load, strangers int) int { return 20*load + m.fair*stranger
 // place returns the layout after the changes, having moved few seats.
 func (r *amending) place() *layout {
 	active := r.Active()
-	m := &mover{amending: r, home: slices.Clone(r.layout.home), load: make([]int, len(r.members)+1), fair: Seats * r.shards / len(active)}
+	m := &mover{amending: r, spreader: newSpreader(r.Charter, active), home: slices.Clone(r.layout.home), load: make([]int, len(r.members)+1), fair: Seats * r.shards / len(active)}
 	was := slices.Clone(m.home)
 	for s := range m.home {
 		for seat, id := range m.home[s] {
@@ -51,6 +52,7 @@ func (r *amending) place() *layout {
 			m.load[id]++
 		}
 	}
+	m.vacate()
 	m.refill(was, active)
 
 	var circle ring
@@ -63,6 +65,11 @@ func (r *amending) place() *layout {
 		if id = r.heir(id); id != 0 {
 			m.share(id)
 			circle = circle.with(stop{id, int(r.Member(id).Firm)})
+		}
+	}
+	for _, id := range active {
+		if r.hasNewSites && m.load[id] < m.fair {
+			m.share(id)
 		}
 	}
 	return &layout{home: m.home, ring: circle, nearest: circle.nearest(len(r.firms))}
@@ -101,7 +108,7 @@ func (m *mover) refill(was [][Seats]ID, active []ID) {
 			stay, firm, least := others(*seats, seat), m.Member(was[s][seat]).Firm, math.MaxInt
 			for _, id := range active {
 				strangers := count(stay[0] != 0 && !peers[[2]ID{id, stay[0]}], stay[1] != 0 && !peers[[2]ID{id, stay[1]}])
-				if cost := 2*m.cost(m.load[id], strangers) + count(m.Member(id).Firm != firm); cost < least && m.fits(id, stay) {
+				if cost := 2*m.cost(m.load[id], strangers) + count(m.Member(id).Firm != firm); cost < least && m.suits(id, *seats, seat) {
 					seats[seat], least = id, cost
 				}
 			}
@@ -111,7 +118,7 @@ func (m *mover) refill(was [][Seats]ID, active []ID) {
 	}
 }
 
-// share gives a new server seats of the most loaded ones until it has a fair
+// share gives a server seats of the most loaded ones until it has a fair
 // share, and among equals so that it leads a third of its shards.
 func (m *mover) share(id ID) {
 	var teams [][Seats]ID
@@ -130,7 +137,7 @@ func (m *mover) share(id ID) {
 			for seat, giver := range seats {
 				stay := others(seats, seat)
 				cost := 2*m.cost(-m.load[giver], count(!peers[stay[0]], !peers[stay[1]])) + count((seat == 0) != (Seats*leads < m.load[id]))
-				if cost < least && m.load[giver] > m.load[id]+1 && m.fits(id, stay) {
+				if cost < least && m.load[giver] > m.load[id]+1 && m.suits(id, seats, seat) {
 					team, taken, least = i, seat, cost
 				}
 			}

@@ -89,7 +89,7 @@ func (d *Draft) terms() (*terms, error) {
 	if err := t.enrol(d); err != nil {
 		return nil, err
 	}
-	if err := t.setAccess(d.Access); err != nil {
+	if err := cmp.Or(t.setAccess(d.Access), t.checkSitesAreKnown()); err != nil {
 		return nil, err
 	}
 	t.union = wire.Sum(t.encode())
@@ -125,10 +125,10 @@ func (t *terms) enrol(d *Draft) error {
 		case m.Address != "":
 			err = errors.New("a client does not listen: remove its address")
 		}
-		if err != nil {
+		if err = cmp.Or(err, checkSite(m.Site, role)); err != nil {
 			return fmt.Errorf("%s %q: %w", role, m.Name, err)
 		}
-		t.members = append(t.members, Member{ID: id, Name: m.Name, Firm: firm, Role: role, Key: key, Address: m.Address})
+		t.members = append(t.members, Member{ID: id, Name: m.Name, Firm: firm, Role: role, Key: key, Address: m.Address, Site: m.Site})
 		t.named[m.Name], t.withKey[key.Bytes()] = id, id
 	}
 	if i := slices.Index(staffed, false); i >= 0 {
@@ -211,11 +211,20 @@ func (t *terms) encode() []byte {
 	for _, limit := range []time.Duration{t.limits.Retention, t.limits.Patience, t.limits.Absence, t.limits.History} {
 		b = wire.AppendUint(b, uint64(limit))
 	}
-	if b = wire.AppendList(b, t.access.list, (*Rule).append); t.rules == FirstRules {
+	x := t.extras()
+	if b = wire.AppendList(b, t.access.list, (*Rule).append); t.rules == FirstRules && x == nil {
 		return b
 	}
-	if b = wire.AppendCount(b, t.rules); t.limits.Lease == DefaultLease {
+	if b = wire.AppendCount(b, t.rules); t.limits.Lease == DefaultLease && x == nil {
 		return b
 	}
-	return wire.AppendUint(b, uint64(t.limits.Lease))
+	return x.append(wire.AppendUint(b, uint64(t.limits.Lease)))
+}
+
+func (t *terms) extras() (x extras) {
+	var sites []string
+	for _, m := range t.members {
+		sites = append(sites, m.Site)
+	}
+	return x.with("sites", sites...)
 }

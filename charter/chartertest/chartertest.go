@@ -77,3 +77,11 @@ func New(firms, servers, clients, shards int, edit ...func(*charter.Draft)) (*ch
 	}
 	return c, private
 }
+
+// InSites returns an edit that deals each firm's servers, and the councillors, to site1, site2, … in turn.
+func InSites(sites int) func(*charter.Draft) {
+	return func(d *charter.Draft) {
+		d.Rules = max(d.Rules, charter.FifthRules)
+		drafting.DealSites(d, sites)
+	}
+}
