@@ -185,6 +185,15 @@ func (d *Draft) Union() (wire.Hash, error) {
 	return t.union, nil
 }
 
+// Preview returns what valid terms would found, for a firm to look at before it signs. The result has no authority.
+func (d *Draft) Preview() (*Charter, error) {
+	t, err := d.terms()
+	if err != nil {
+		return nil, err
+	}
+	return newCharter(t), nil
+}
+
 // Weight is about how many homes, recoveries and members the charter would hold, over all its versions.
 // Each takes some hundred bytes, and a small file can stand for millions.
 func (d *Draft) Weight() int {

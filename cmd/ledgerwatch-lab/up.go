@@ -18,6 +18,7 @@ func termsFlags(f *pflag.FlagSet, t *lab.Terms) {
 	usage := func(text string, value any) string { return fmt.Sprintf("%s (default %v)", text, value) }
 	f.IntVar(&t.Firms, "firms", 0, usage("firms, named f1, f2, …", lab.DefaultFirms))
 	f.IntVar(&t.Servers, "servers", 0, usage("servers, named s1, s2, … and dealt to the firms in turn", lab.DefaultFirms))
+	f.IntVar(&t.Sites, "sites", 0, "sites, named site1, site2, …, to which each firm's servers, and the councillors, are dealt in turn (default none)")
 	f.IntVar(&t.Shards, "shards", 0, usage("shards", lab.DefaultShards))
 	f.IntVar(&t.Scatter, "scatter", 0, usage("about how many peers a server shares its shards with", charter.DefaultScatter))
 	f.Uint16Var(&t.Rules, "rules", 0, "the version of the rules that a new union begins with (default the newest). Given the newest, up switches an older union to them")

@@ -21,15 +21,17 @@ thirds of the firms, including that of any member given a key, have signed it wi
 "charter sign", and "charter publish" has had the council certify it. Begin
 from the newest charter: "charter fetch".
 
-  add-server NAME PUBLIC_KEY --firm FIRM --address HOST:PORT
+  add-server NAME PUBLIC_KEY --firm FIRM --address HOST:PORT [--site SITE]
   drain-server NAME               move its seats away while it still serves
   evict-server NAME               move them without its help
+  set-site SITE NAME...           say where servers and councillors are, or - for nowhere;
+                                  seats move until each shard is in three sites
   add-client NAME PUBLIC_KEY --firm FIRM
   revoke-client NAME
-  rotate-key NAME PUBLIC_KEY [--address HOST:PORT]
+  rotate-key NAME PUBLIC_KEY [--address HOST:PORT] [--site SITE]
                                   a server starts afresh, and its old self is drained;
                                   a councillor starts in a new directory
-  add-firm NAME PUBLIC_KEY COUNCILLOR COUNCILLOR_KEY --address HOST:PORT
+  add-firm NAME PUBLIC_KEY COUNCILLOR COUNCILLOR_KEY --address HOST:PORT [--site SITE]
                                   its servers and clients follow in the next amendment
   remove-firm NAME                drain its servers, revoke its clients, end its vote
   rotate-firm-key NAME PUBLIC_KEY the firm signs this with its old key
@@ -52,10 +54,10 @@ var forms = map[charter.Kind]struct {
 	args  int
 	flags string
 }{
-	charter.AddServer: {2, "firm address"}, charter.DrainServer: {1, ""}, charter.EvictServer: {1, "old-key"},
-	charter.AddClient: {2, "firm"}, charter.RevokeClient: {1, ""}, charter.RotateKey: {2, "address"}, charter.SetAccess: {1, ""},
-	charter.AddFirm: {4, "address"}, charter.RemoveFirm: {1, ""}, charter.RotateFirmKey: {2, ""}, charter.SetTerm: {2, ""},
-	charter.Recover: {oneOrMore, "evict"}, withdraw: {0, ""},
+	charter.AddServer: {2, "firm address site"}, charter.DrainServer: {1, ""}, charter.EvictServer: {1, "old-key"},
+	charter.AddClient: {2, "firm"}, charter.RevokeClient: {1, ""}, charter.RotateKey: {2, "address site"}, charter.SetAccess: {1, ""},
+	charter.AddFirm: {4, "address site"}, charter.RemoveFirm: {1, ""}, charter.RotateFirmKey: {2, ""}, charter.SetTerm: {2, ""},
+	charter.Recover: {oneOrMore, "evict"}, charter.SetSite: {oneOrMore, ""}, withdraw: {0, ""},
 }
 
 func changeKinds() (kinds []string) {
@@ -108,6 +110,7 @@ func amendCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&ch.Firm, "firm", "", "the `NAME` of the new member's firm")
 	flags.StringVar(&ch.Address, "address", "", "the `HOST:PORT` at which the other firms reach the server")
+	flags.StringVar(&ch.Site, "site", "", "the `NAME` of the new server's or councillor's site")
 	flags.StringVar(&ch.Key, "old-key", "", "evict the server's former self, which had this `PUBLIC_KEY` before it was rotated")
 	evicted := flags.StringSlice("evict", nil, "the `SERVERS` to evict with a recover: the members that are gone for good")
 	// This saves starting a signed proposal afresh. Off by default, as every firm must then sign again. Give it once the signers have
@@ -125,7 +128,7 @@ func amendCommand() *cobra.Command {
 		if form.args != oneOrMore && len(args) != 2+form.args {
 			return cli.UsageError(fmt.Sprintf("%s takes %d arguments, not %d: write %s", ch.Kind, form.args, len(args)-2, usageOf(ch.Kind)))
 		}
-		for _, flag := range []string{"firm", "address", "old-key", "evict"} {
+		for _, flag := range []string{"firm", "address", "site", "old-key", "evict"} {
 			if flags.Changed(flag) && !slices.Contains(strings.Fields(form.flags), flag) {
 				return cli.UsageError(fmt.Sprintf("%s does not take --%s", ch.Kind, flag))
 			}
@@ -173,10 +176,12 @@ func complete(c *charter.Charter, ch charter.Change, args, evicted []string) (_ 
 	case charter.AddFirm:
 		return []charter.Change{
 			{Kind: charter.AddFirm, Name: args[0], Key: args[1]},
-			{Kind: charter.AddCouncillor, Firm: args[0], Name: args[2], Key: args[3], Address: ch.Address},
+			{Kind: charter.AddCouncillor, Firm: args[0], Name: args[2], Key: args[3], Address: ch.Address, Site: ch.Site},
 		}, nil
 	case charter.Recover:
 		return recovering(c, args, evicted)
+	case charter.SetSite:
+		return settingSite(args[0], args[1:])
 	case charter.SetTerm:
 		ch.Name, ch.Term = args[0], args[1]
 	case charter.SetAccess:

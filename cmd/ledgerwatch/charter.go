@@ -29,8 +29,8 @@ machine: either in turn, or each on a copy, and the copies are merged. An amendm
 through the running union: one firm runs "charter propose", and the others "charter approve".`,
 		Example: `  ledgerwatch charter draft union.json --name "Quayside Clearing Union" --shards 2000
   ledgerwatch charter add-firm union.json acme PUBLIC_KEY
-  ledgerwatch charter add-server union.json acme-1 PUBLIC_KEY --firm acme --address 10.0.0.1:7400
-  ledgerwatch charter add-councillor union.json acme-council PUBLIC_KEY --firm acme --address 10.0.0.2:7400
+  ledgerwatch charter add-server union.json acme-1 PUBLIC_KEY --firm acme --address 10.0.0.1:7400 --site london
+  ledgerwatch charter add-councillor union.json acme-council PUBLIC_KEY --firm acme --address 10.0.0.2:7400 --site london
   ledgerwatch charter add-client union.json acme-gateway PUBLIC_KEY --firm acme
   ledgerwatch charter show union.json
   ledgerwatch charter sign union.json --key acme.key
@@ -81,6 +81,7 @@ func addCommand(role string) *cobra.Command {
 	}
 	if role == "server" || role == "councillor" {
 		cli.Required(cmd, &m.Address, "address", "the `HOST:PORT` at which the other firms reach it")
+		cmd.Flags().StringVar(&m.Site, "site", "", "the `NAME` of its building, or whatever else may be lost at once; a shard's copies are kept in different ones")
 	}
 	return editing(cmd, func(d *charter.Draft, args []string) error {
 		m.Name, m.Key = args[0], args[1]

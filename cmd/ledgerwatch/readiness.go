@@ -18,15 +18,16 @@ import (
 
 // A readiness says how far a charter is from being in force.
 type readiness struct {
-	Union   string         `json:"union,omitempty"` // once the terms are valid
-	InForce bool           `json:"in_force"`
-	Problem string         `json:"problem,omitempty"`
-	Signed  []string       `json:"signed"` // the firms whose signatures are genuine
-	Quorum  int            `json:"quorum"`
-	Version int            `json:"version"`        // the number of amendments in force
-	Hash    string         `json:"hash,omitempty"` // of that version
-	Pending *pending       `json:"pending,omitempty"`
-	Terms   *charter.Draft `json:"terms,omitempty"`
+	Union   string             `json:"union,omitempty"` // once the terms are valid
+	InForce bool               `json:"in_force"`
+	Problem string             `json:"problem,omitempty"`
+	Signed  []string           `json:"signed"` // the firms whose signatures are genuine
+	Quorum  int                `json:"quorum"`
+	Version int                `json:"version"`        // the number of amendments in force
+	Hash    string             `json:"hash,omitempty"` // of that version
+	Pending *pending           `json:"pending,omitempty"`
+	Terms   *charter.Draft     `json:"terms,omitempty"`
+	Sites   []charter.SiteLoss `json:"sites,omitempty"` // only from `charter show`
 
 	now, proposed *charter.Charter // if in force; if the pending amendment is valid
 }

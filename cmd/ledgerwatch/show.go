@@ -35,6 +35,13 @@ func showCharterCommand() *cobra.Command {
 			}
 			parts = append(parts, describePresent(s.now), describeServers(s.now), describeCouncil(s.now), "The access rules now:\n"+describeRules("", s.now.Access()))
 		}
+		present := s.now
+		if !s.InForce {
+			present, _ = d.Preview() // the readiness says what is wrong with the terms
+		}
+		if present != nil && (!*onlyPending || !s.InForce) {
+			s.Sites, parts = siteLosses(present), append(parts, describeSites(present))
+		}
 		if s.proposed != nil {
 			parts = append(parts, describePending(s, d.Pending))
 		}
@@ -44,13 +51,13 @@ func showCharterCommand() *cobra.Command {
 }
 
 func describeTerms(d *charter.Draft) string {
-	rows := []string{cli.PlainRow("ROLE", "NAME", "FIRM", "ADDRESS", "PUBLIC KEY")}
+	rows := []string{cli.PlainRow("ROLE", "NAME", "FIRM", "ADDRESS", "PUBLIC KEY", "SITE")}
 	for _, f := range d.Firms {
-		rows = append(rows, cli.PlainRow("firm", f.Name, "", "", f.Key))
+		rows = append(rows, cli.PlainRow("firm", f.Name, "", "", f.Key, ""))
 	}
 	list := func(role charter.Role, members []charter.DraftMember) {
 		for _, m := range members {
-			rows = append(rows, cli.PlainRow(role.String(), m.Name, m.Firm, m.Address, m.Key))
+			rows = append(rows, cli.PlainRow(role.String(), m.Name, m.Firm, m.Address, m.Key, m.Site))
 		}
 	}
 	list(charter.Server, d.Servers)
@@ -101,9 +108,9 @@ func describeChanges(c *charter.Charter, a *charter.Amendment) string {
 		}
 		switch ch.Kind {
 		case charter.AddServer:
-			fmt.Fprintf(&b, "  Add server %s of firm %s at %s, with the key %s.\n", ch.Name, ch.Firm, ch.Address, ch.Key)
+			fmt.Fprintf(&b, "  Add server %s of firm %s at %s, with the key %s.\n", ch.Name, ch.Firm, ch.Address+inSite(ch.Site), ch.Key)
 		case charter.AddCouncillor:
-			fmt.Fprintf(&b, "  Add councillor %s of firm %s at %s, with the key %s.\n", ch.Name, ch.Firm, ch.Address, ch.Key)
+			fmt.Fprintf(&b, "  Add councillor %s of firm %s at %s, with the key %s.\n", ch.Name, ch.Firm, ch.Address+inSite(ch.Site), ch.Key)
 		case charter.AddClient:
 			fmt.Fprintf(&b, "  Add client %s of firm %s, with the key %s.\n", ch.Name, ch.Firm, ch.Key)
 		case charter.DrainServer:
@@ -116,10 +123,15 @@ func describeChanges(c *charter.Charter, a *charter.Amendment) string {
 		case charter.RevokeClient:
 			fmt.Fprintf(&b, "  Revoke client %s.\n", withKey)
 		case charter.RotateKey:
+			if ch.Site != "" {
+				who += " the site " + ch.Site + " and"
+			}
 			if ch.Address != "" {
 				who += " the address " + ch.Address + " and"
 			}
 			fmt.Fprintf(&b, "  Give %s the new key %s.\n", who, ch.Key)
+		case charter.SetSite:
+			fmt.Fprintf(&b, "  Put %s%s.\n", who, cmp.Or(inSite(ch.Site), " in no site"))
 		case charter.AddFirm:
 			fmt.Fprintf(&b, "  Add firm %s, with the key %s. It signs amendments from the next one on.\n", ch.Name, ch.Key)
 		case charter.RemoveFirm:
@@ -165,8 +177,12 @@ func seatsApart(c *charter.Charter, a, b func(charter.Shard) [charter.Seats]char
 }
 
 func describePending(s readiness, a *charter.Amendment) string {
-	return fmt.Sprintf("Proposed, as amendment %d:\n%s%d of the %d seats would move.\n",
+	text := fmt.Sprintf("Proposed, as amendment %d:\n%s%d of the %d seats would move.\n",
 		a.Number, describeChanges(s.now, a), seatsApart(s.now, s.now.Home, s.proposed.Home), charter.Seats*s.now.Shards())
+	if !slices.Equal(siteLosses(s.now), siteLosses(s.proposed)) {
+		text += "The sites would then be:\n" + describeSites(s.proposed)
+	}
+	return text
 }
 
 func describePresent(c *charter.Charter) string {
@@ -191,19 +207,19 @@ func describeServers(c *charter.Charter) string {
 			due[id]++
 		}
 	}
-	rows := []string{"SERVER\tFIRM\tSTANDING\tHOME SEATS\tADDRESS\tPUBLIC KEY"}
+	rows := []string{"SERVER\tFIRM\tSTANDING\tHOME SEATS\tADDRESS\tPUBLIC KEY\tSITE"}
 	for _, id := range c.Servers() {
 		m := c.Member(id)
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%s\t%s", m.Name, c.FirmName(m.Firm), m.Standing, due[id], m.Address, m.Key))
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%s\t%s\t%s", m.Name, c.FirmName(m.Firm), m.Standing, due[id], m.Address, m.Key, m.Site))
 	}
 	return "The servers now:\n" + cli.Table(rows)
 }
 
 func describeCouncil(c *charter.Charter) string {
-	rows := []string{"COUNCILLOR\tFIRM\tADDRESS\tPUBLIC KEY"}
+	rows := []string{"COUNCILLOR\tFIRM\tADDRESS\tPUBLIC KEY\tSITE"}
 	for _, id := range c.Councillors() {
 		m := c.Member(id)
-		rows = append(rows, cli.PlainRow(m.Name, c.FirmName(m.Firm), m.Address, m.Key.String()))
+		rows = append(rows, cli.PlainRow(m.Name, c.FirmName(m.Firm), m.Address, m.Key.String(), m.Site))
 	}
 	return "The council now:\n" + cli.Table(rows)
 }

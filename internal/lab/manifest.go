@@ -23,6 +23,7 @@ type Manifest struct {
 type Server struct {
 	Name string `json:"name"`
 	Firm string `json:"firm"`
+	Site string `json:"site,omitempty"`
 	// PID is that of its latest run. It is never 0, which `kill` would take to
 	// mean the caller's own group.
 	PID     int    `json:"pid"`
@@ -91,7 +92,7 @@ func (u *Union) linesOf(nodes []*node) []Server {
 	nodes = launched(nodes)
 	lines := make([]Server, len(nodes))
 	for i, n := range nodes {
-		lines[i] = Server{Name: n.name, Firm: n.firm, PID: n.run.cmd.Process.Pid, State: n.state(),
+		lines[i] = Server{Name: n.name, Firm: n.firm, Site: n.site, PID: n.run.cmd.Process.Pid, State: n.state(),
 			Data: u.DataDir(n.name), Log: u.LogFile(n.name), Address: n.address, Pprof: n.pprof, Rogue: n.rogue}
 	}
 	return lines

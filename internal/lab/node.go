@@ -15,6 +15,7 @@ import (
 // A node is a server, councillor or gateway on this host, through all its runs.
 type node struct {
 	name, firm string
+	site       string
 	address    string // a server's, or a gateway's for HTTP
 	etcd       string
 	pprof      string
@@ -30,7 +31,7 @@ type node struct {
 
 func (u *Union) newNode(c *charter.Charter, m *charter.Member, command ...string) *node {
 	name := labName(c, m)
-	n := &node{name: name, firm: c.FirmName(m.Firm), address: m.Address}
+	n := &node{name: name, firm: c.FirmName(m.Firm), site: m.Site, address: m.Address}
 	n.command = append(command, "--charter", u.CharterFile(), "--data", u.DataDir(name))
 	if u.hasRoutes(m.Name) {
 		n.command = append(n.command, "--routes", u.RoutesFile(m.Name))

@@ -63,6 +63,7 @@ func (l Lineup) IsNearerHome(other Lineup) bool { return l.Seats != 0 && l.away(
 // A View is what one member knows of its shard. Both tables are symmetric.
 type View struct {
 	Firms   []charter.Firm // by place
+	Sites   []string       // likewise, or nil
 	Now     Lineup
 	Stopped bool // some member has stopped or restarted
 	Closers Set  // the members that can close the epoch
@@ -88,7 +89,7 @@ func (v *View) Broken() bool {
 	return v.Stopped || v.Recovering || v.Failing[v.Now.Leader]&v.Now.Seats != 0
 }
 
-// Decide is the policy. A broken shard takes the line-up whose newest mark is oldest, and among those the one nearest home.
+// Decide is the policy. A broken shard takes the line-up whose newest mark is oldest, among those the one nearest home, and then the one in most sites.
 // A shard that works only moves nearer home, and only to pairs that have no mark.
 func Decide(v *View) (next Lineup, choice Choice) {
 	broken := v.Broken()
@@ -101,7 +102,7 @@ func Decide(v *View) (next Lineup, choice Choice) {
 	for l := range v.lineups() {
 		mark, failing := v.judge(l, broken)
 		isWorthIt := broken || mark == 0 && l.IsNearerHome(v.Now) && l.Seats&^v.Now.Seats&^v.Full == 0
-		r := rank{mark, l.away(), (l.Seats &^ v.Now.Seats).Len()}
+		r := rank{mark, l.away(), v.crowding(l), (l.Seats &^ v.Now.Seats).Len()}
 		if !failing && isWorthIt && (choice != Change || r.isBefore(best)) {
 			next, choice, best = l, Change, r
 		}
@@ -110,12 +111,23 @@ func Decide(v *View) (next Lineup, choice Choice) {
 }
 
 type rank struct {
-	mark            uint64
-	away, newcomers int
+	mark                      uint64
+	away, crowding, newcomers int
 }
 
 func (r rank) isBefore(s rank) bool {
-	return cmp.Or(cmp.Compare(r.mark, s.mark), r.away-s.away, r.newcomers-s.newcomers) < 0
+	return cmp.Or(cmp.Compare(r.mark, s.mark), r.away-s.away, r.crowding-s.crowding, r.newcomers-s.newcomers) < 0
+}
+
+func (v *View) crowding(l Lineup) int {
+	if v.Sites == nil {
+		return 0
+	}
+	sites := make([]string, 0, charter.Seats)
+	for place := range l.Seats.All() {
+		sites = append(sites, v.Sites[place])
+	}
+	return charter.Crowding(sites...)
 }
 
 // lineups yields those that the closers could sign and that could serve, in the charter's order.

@@ -28,6 +28,7 @@ type Setting struct {
 	Lease     time.Duration // ten minutes, if zero
 	Firms     int           // seven, if zero
 	Servers   int           // one for each firm, if zero
+	Sites     int           // none, if zero
 	Shards    int           // one, if zero
 	Rules     uint16        // the newest, if zero. Under earlier ones it serves nothing until it is upgraded
 	Rogue     charter.ID    // the server that can be given orders, if any. The oracle never counts on it
@@ -44,7 +45,7 @@ func NewStage(seed uint64, setting Setting, opts Options) *Stage {
 		firms: cmp.Or(setting.Firms, 7), size: cmp.Or(setting.Servers, setting.Firms, 7), shards: cmp.Or(setting.Shards, 1), latency: 2 * ms, syncIn: 4 * ms, roundEvery: 50 * ms,
 		retention: cmp.Or(setting.Retention, time.Hour), absence: cmp.Or(setting.Absence, 10*time.Minute), cacheBytes: 1 << 20,
 	}
-	w.rules = setting.Rules
+	w.rules, w.sites = setting.Rules, setting.Sites
 	w.lease, w.storm.rogue = setting.Lease, setting.Rogue
 	w.found()
 	return &Stage{w}
