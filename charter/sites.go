@@ -93,7 +93,7 @@ func (c *Charter) LossOf(site string) SiteLoss {
 			firmsLeft[c.Member(id).Firm] = true
 		}
 	}
-	left := len(slices.DeleteFunc(c.Councillors(), isThere))
+	left := len(slices.DeleteFunc(slices.Clone(c.councillors), isThere))
 	loss.Councillors = len(c.councillors) - left
 	loss.StopsCouncil, loss.StopsWrites, loss.StopsReads = left < c.Quorum(), left < TimeQuorum(len(c.councillors)), left < c.LeaseQuorum()
 	canStandIn := !loss.StopsCouncil && len(firmsLeft) >= Seats

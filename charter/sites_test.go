@@ -151,6 +151,7 @@ func TestWhatTheLossOfASiteStops(t *testing.T) {
 		1: {Servers: 24, Councillors: 8, ShardsStopped: 48, ShardsLost: 48, StopsCouncil: true, StopsWrites: true, StopsReads: true},
 	} {
 		c, _ := chartertest.New(8, 24, 1, 48, chartertest.InSites(sites))
+		c.LossOf("site2") // which must leave the charter as it is
 		if want.Site = "site1"; c.LossOf("site1") != want {
 			t.Errorf("with %d sites: got %+v, want %+v", sites, c.LossOf("site1"), want)
 		}

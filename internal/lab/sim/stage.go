@@ -200,6 +200,9 @@ func (s *Stage) Pause(id charter.ID, d time.Duration) { s.w.pause(s.w.machines[i
 // SlowDisk makes a server's syncs slow for a while.
 func (s *Stage) SlowDisk(id charter.ID, d time.Duration) { s.w.machines[id].slowUntil = s.w.now + d }
 
+// SetSyncTime has each of a server's syncs take at least so long from now on.
+func (s *Stage) SetSyncTime(id charter.ID, d time.Duration) { s.w.machines[id].leastSync = d }
+
 // FillDisk leaves a server no room for a new seat for a while.
 func (s *Stage) FillDisk(id charter.ID, d time.Duration) { s.w.machines[id].fullUntil = s.w.now + d }
 
