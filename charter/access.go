@@ -38,6 +38,13 @@ type Rule struct {
 	Write  []string `json:"write,omitempty"`
 	Create []string `json:"create,omitempty"`
 	Credit []string `json:"credit,omitempty"`
+
+	// Balanced makes the keys a [Book], those under longer prefixes too. Only Issuers change its total, which began at Opening.
+	// Floor is the least that a debit may leave. A rule within a book may have a floor of its own.
+	Balanced bool     `json:"balanced,omitempty" strict:"nonnull"`
+	Floor    string   `json:"floor,omitempty" strict:"nonnull"`
+	Opening  string   `json:"opening,omitempty" strict:"nonnull"`
+	Issuers  []string `json:"issuers,omitempty"`
 }
 
 // Holders returns the rule's lists of names, by right.
@@ -45,18 +52,31 @@ func (r *Rule) Holders() []*[]string {
 	return []*[]string{Read: &r.Read, Write: &r.Write, Create: &r.Create, Credit: &r.Credit}
 }
 
+func (r *Rule) extras() (x extras) {
+	if r.Balanced {
+		x = x.with("balanced", "true")
+	}
+	return x.with("floor", r.Floor).with("opening", r.Opening).with("issuers", r.Issuers...)
+}
+
 func (r *Rule) append(b []byte) []byte {
-	b = appendText(&r.Prefix, b)
+	x := r.extras()
+	b = appendText(new(x.announce(r.Prefix)), b)
 	for _, names := range r.Holders() {
 		b = appendTexts(b, *names)
 	}
-	return b
+	return x.append(b)
 }
 
 func (r *Rule) read(from *wire.Reader) {
 	readText(&r.Prefix, from)
 	for _, names := range r.Holders() {
 		*names = readTexts(from)
+	}
+	x := readExtras(from, &r.Prefix, "balanced", "floor", "issuers", "opening")
+	r.Balanced, r.Floor, r.Opening, r.Issuers = x.text(from, "balanced") == "true", x.text(from, "floor"), x.text(from, "opening"), x["issuers"]
+	if len(r.extras()) != len(x) {
+		from.Fail("a flag that is not true")
 	}
 }
 
@@ -65,6 +85,8 @@ type access struct {
 	list    []Rule
 	lengths []int                     // of the prefixes, ascending
 	grants  map[string]map[grant]bool // by prefix
+	books   []Book                    // in order of prefix, as are the floors
+	floors  []floor
 }
 
 type grant struct {
@@ -84,12 +106,8 @@ func (t *terms) setAccess(rules []Rule) error {
 		grants := map[grant]bool{}
 		for right, names := range r.Holders() {
 			*names = slices.Clone(*names)
-			for _, name := range *names {
-				client := t.named[name] != 0 && t.members[t.named[name]-1].Role == Client
-				if _, firm := t.firmNamed(name); !firm && !client && name != Everyone {
-					return fmt.Errorf("access rule %q: there is no client or firm %q: name one, or %s for everyone", r.Prefix, name, Everyone)
-				}
-				grants[grant{name, Right(right)}] = true
+			if err := t.grant(grants, Right(right), *names); err != nil {
+				return fmt.Errorf("access rule %q: %w", r.Prefix, err)
 			}
 		}
 		for _, name := range r.Write {
@@ -100,8 +118,34 @@ func (t *terms) setAccess(rules []Rule) error {
 	}
 	slices.Sort(a.lengths)
 	a.lengths = slices.Compact(a.lengths)
+	if err := t.setBooks(&a); err != nil {
+		return err
+	}
 	t.access = a
 	return nil
+}
+
+func (t *terms) grant(grants map[grant]bool, right Right, names []string) error {
+	for _, name := range names {
+		client := t.named[name] != 0 && t.members[t.named[name]-1].Role == Client
+		if _, firm := t.firmNamed(name); !firm && !client && name != Everyone {
+			return fmt.Errorf("there is no client or firm %q: name one, or %s for everyone", name, Everyone)
+		}
+		grants[grant{name, right}] = true
+	}
+	return nil
+}
+
+// HasFirm reports whether some firm has, or has had, a name.
+func (c *Charter) HasFirm(name string) bool {
+	_, has := c.firmNamed(name)
+	return has
+}
+
+// IsActiveClient reports whether a member is a client that has not been revoked.
+func (c *Charter) IsActiveClient(client ID) bool {
+	m := c.Member(client)
+	return m != nil && m.Role == Client && m.Standing == Active
 }
 
 func (t *terms) firmNamed(name string) (Firm, bool) {
@@ -113,8 +157,7 @@ func (t *terms) firmNamed(name string) (Firm, bool) {
 // longest matching prefix decides, and a key that matches none is open to all.
 // Whoever is not an active client may do nothing.
 func (c *Charter) May(client ID, right Right, key []byte) bool {
-	m := c.Member(client)
-	if m == nil || m.Role != Client || m.Standing != Active {
+	if !c.IsActiveClient(client) {
 		return false
 	}
 	for _, n := range slices.Backward(c.access.lengths) {
@@ -122,7 +165,7 @@ func (c *Charter) May(client ID, right Right, key []byte) bool {
 			continue
 		}
 		if grants, ok := c.access.grants[string(key[:n])]; ok {
-			return c.grantedTo(grants, m, right)
+			return c.grantedTo(grants, c.Member(client), right)
 		}
 	}
 	return true

@@ -117,6 +117,11 @@ func (j judge) txnReceipt(p *TxnReceipt) (*Verdict, error) {
 		fmt.Sprintf("Transaction %s was signed by %s, at %s by its own clock.", t.ID(), j.name(t.Client), t.Time.Wall().Format(TimeLayout)),
 		"FINAL: " + describeVerdict(t, &outcome) + ".",
 	}
+	for _, given := range t.Consents {
+		if outcome.State == reference.Committed { // or else no shard has vouched that it is genuine
+			lines = append(lines, fmt.Sprintf("  consent: %s, until %s", j.name(given.Client), given.Expires.Wall().Format(TimeLayout)))
+		}
+	}
 	for _, c := range t.If {
 		lines = append(lines, fmt.Sprintf("  if:      the %s of %q %s %d", [...]string{"revision", "creation's revision", "version"}[c.Field], c.Key,
 			[...]string{"is", "is not", "is below", "is above"}[c.Relation], c.Number))

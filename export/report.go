@@ -22,6 +22,7 @@ type Origin struct {
 type Report struct {
 	Origin
 	Scope  string `json:"scope"`
+	Keys   Scope  `json:"-"` // what Scope describes
 	Shards int    `json:"shards"`
 	// Every shard is as of one revision, which stands for a time.
 	Revision uint64    `json:"revision,string"`
@@ -57,6 +58,7 @@ func (r *Reader) id(revision uint64) string {
 
 func (r *Reader) summarize() *Report {
 	p, c := &r.report, r.Union()
+	p.Keys = r.Scope
 	p.Origin = Origin{ID: r.id(r.Revision), Name: c.Name(), Union: c.Union().String(), Prefix: r.Prefix}
 	if r.Since != 0 {
 		p.Since = r.id(r.Since)

@@ -126,6 +126,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [payments-rounds.md](payments-rounds.md): a profile of payments, when they take a fourth round, and why the gate opens no faster.
 - [ending-abandoned-transactions.md](ending-abandoned-transactions.md): one participant gathers the votes, and a server bounds its errands.
 - [gets-take-no-locks.md](gets-take-no-locks.md): how a get of a busy account is fresh without a lock.
+- [balanced-books-and-consents.md](balanced-books-and-consents.md): how the shards keep a total, and how several firms sign one transaction.
 - [the-deciding-shard.md](the-deciding-shard.md): why one named shard decides each transaction, and why the others still keep its outcome.
 - [faster-payments.md](faster-payments.md): the roofline of a payment, three rounds or four, and why its p99 is still missed.
 

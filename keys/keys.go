@@ -40,6 +40,7 @@ const (
 	ForTried     Purpose = "tried"     // a member delivered a challenge and waited in vain
 	ForLoss      Purpose = "loss"      // a server admits that it lost part of its log
 	ForDecisions Purpose = "decisions" // a councillor has applied a block of the council's log
+	ForConsent   Purpose = "consent"   // a client lends its rights to one transaction
 	ForSalvage   Purpose = "salvage"   // a server has held writes that their shard may have given up
 
 	ForAcknowledgement Purpose = "acknowledgement" // a challenge has reached its server

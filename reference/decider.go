@@ -139,6 +139,8 @@ func (m *Machine) conclude(t *turn) {
 	case t.IsDecided():
 	case revision > uint64(t.Txn.Deadline):
 		t.Verdict = late
+	case t.HasAll(t.shards) && m.lacksConsent(t, revision):
+		t.Verdict = Verdict{State: Aborted, Cause: CauseDenied}
 	case t.HasAll(t.shards):
 		t.State, t.Revision = Committed, revision
 	}

@@ -24,7 +24,8 @@
 // Transactions add these. A request whose op is a step has a step in place of its key and write, and what the leader adds in place of a signature.
 //
 //	action     = else op key [value's digest, size: a put] [by floor: an add]
-//	txn        = 'T' client nonce[16] time deadline manner [birth, deciding key: from rules 5 on] idempotency, list of (key field relation number), list of actions
+//	txn        = 'T' client nonce[16] time deadline manner [birth, deciding key: from rules 5 on] [list of consents] idempotency, list of (key field relation number), list of actions
+//	consent    = 'C' client for terms[32] era expires nonce[16] signature[64]
 //	own        = 'A' client time nonce[16] action             the id is the Merkle root over txn and each action's own
 //	step       = shard (0 | 1 txn signature) prepare, list of the actions that have values, list of (result proof)
 //	added      = crowded, list of amounts
@@ -53,7 +54,7 @@
 //	1 a record      record [mode holders settled: if it is locked]
 //	2 a session     done next swept [latest: if it began under rules 4]
 //	3 a decision    seq fingerprint[8] decision [the rest of the digest[24]: from rules 4 on]
-//	4 a memo        body[16] (decision | 'T' verdict)
+//	4 a memo        body[16] (decision | 'T' verdict); or 'C', for a consent that is spent
 //	5 the queue     time, and the key of a memo
 //	6 a transaction verdict proposal [who has voted, or else who shares its doubt[16]: if it is prepared [its era then: at the decider]]
 //	7 unfinished    for each transaction that holds locks: proposal deadline body[32] decided locks bytes

@@ -58,7 +58,9 @@ func (m *Machine) objection(t *turn, isFree bool) Verdict {
 	switch memo, keeps := m.memoKey(t); {
 	case keeps && m.recallsBeforeRights(t.Txn.Client) && m.hasMemo(memo):
 		return earlier
-	case !t.Txn.IsAllowed(m.terms, t.Txn.Client), m.deniesAlone(t) && (earlier.Cause == CauseNone || m.terms.Rules() < rulesTrueSteps):
+	case !t.Txn.IsAllowed(m.terms, t.Txn.Client), t.Txn.CheckBooks(m.terms) != nil, m.hasBadConsent(t.Txn):
+		return Verdict{Cause: CauseDenied}
+	case m.deniesAlone(t) && (earlier.Cause == CauseNone || m.terms.Rules() < rulesTrueSteps):
 		return Verdict{Cause: CauseDenied}
 	case earlier.Cause != CauseNone:
 		return earlier
@@ -118,6 +120,7 @@ func (m *Machine) reserve(t *turn, proposal uint64) (holds []plannedHold, isSure
 			if a.Op != Add {
 				continue
 			}
+			a := &Action{Else: a.Else, By: a.By, Floor: a.floorIn(m.terms)}
 			switch fault, isSure := k.account.judge(&k.state.Record, a); {
 			case !isSure:
 				return nil, false
@@ -173,10 +176,10 @@ func (t *turn) findings() (list Findings, areAll bool) {
 	return list, size <= MaxValues
 }
 
-// IsAllowed reports whether a client has the rights for all of the transaction. One that may not read a key learns no more of it than
+// IsAllowed reports whether a client has the rights for all of the transaction, with those that consents lend it. None lends a get. One that may not read a key learns no more of it than
 // by a conditional write: whether it exists, and whether it is at some revision. A floor would tell it the amount.
 func (t *Txn) IsAllowed(terms *charter.Charter, client charter.ID) bool {
-	may := func(right charter.Right, key []byte) bool { return terms.May(client, right, key) }
+	may := func(right charter.Right, key []byte) bool { return t.may(terms, client, right, key) }
 	for _, c := range t.If {
 		isCondition := c.Number == 0 || c.Field == FieldRevision && c.Relation <= NotEqual
 		mayCondition := isCondition && (may(charter.Create, c.Key) || may(charter.Credit, c.Key))
@@ -186,8 +189,8 @@ func (t *Txn) IsAllowed(terms *charter.Charter, client charter.ID) bool {
 	}
 	for i := range t.Actions {
 		a := &t.Actions[i]
-		tellsAmount := a.Op == Add && (a.Floor != NoFloor || a.By > maxBlindAdd || a.By < -maxBlindAdd)
-		if !may(a.right(), a.Key) || tellsAmount && !may(charter.Read, a.Key) {
+		tellsAmount := a.Op == Add && (a.floorIn(terms) != NoFloor || a.By > maxBlindAdd || a.By < -maxBlindAdd)
+		if !may(a.right(), a.Key) || a.Op == Get && !terms.May(client, charter.Read, a.Key) || tellsAmount && !may(charter.Read, a.Key) {
 			return false
 		}
 	}
@@ -215,10 +218,10 @@ func (m *Machine) deniesAlone(t *turn) bool {
 	return false
 }
 
-// isForbidden reports whether an action puts a key that has been written, and that its client may only create, adds too much blindly, or is beyond the quota.
+// isForbidden reports whether an action puts a key that has been written, and that its client may only create, reopens an account, adds too much blindly, or is beyond the quota.
 func (m *Machine) isForbidden(t *turn, k *stake, a *Action) bool {
-	overwrites := a.Op == Put && k.state.Revision != 0 && !m.terms.May(t.Txn.Client, charter.Write, a.Key)
-	return overwrites || m.exceedsBlindSum(t, k, a) || (a.Op == Put || a.Op == Add) && m.isAtQuota(t.Txn.Client)
+	overwrites := a.Op == Put && k.state.Revision != 0 && !t.Txn.may(m.terms, t.Txn.Client, charter.Write, a.Key)
+	return overwrites || rewritesBooks(m.terms, a, k.state.Exists()) || m.exceedsBlindSum(t, k, a) || (a.Op == Put || a.Op == Add) && m.isAtQuota(t.Txn.Client)
 }
 
 // right returns the least that an action needs.

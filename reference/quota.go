@@ -140,7 +140,8 @@ func (m *Machine) isFutile(w write) bool {
 		right = charter.Create
 	}
 	deletes := w.Op == Delete && old.Exists() && w.MayFollow(old.Revision, true)
-	return !m.terms.May(w.Client, right, w.Key) || !deletes && m.isAtQuota(w.Client)
+	isRewrite := w.rewritesBooks(m.terms, old.Exists())
+	return !m.terms.May(w.Client, right, w.Key) || isRewrite || !deletes && m.isAtQuota(w.Client)
 }
 
 // chargeRecord counts a key's new record for its writer. The old one counts for its own until it has expired.

@@ -100,7 +100,7 @@ func (l Spans) Covers(s Span) bool {
 // AreReadable reports whether a client may read every key of the spans.
 func (l Spans) AreReadable(c *charter.Charter, client charter.ID) bool {
 	if len(l) == 0 {
-		return c.Is(client, charter.Client) && c.Member(client).Standing == charter.Active
+		return c.IsActiveClient(client)
 	}
 	readable := Span{l[0].From, l[len(l)-1].To}.Readable(c, client)
 	return !slices.ContainsFunc(l, func(s Span) bool { return !readable.Covers(s) })

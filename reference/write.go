@@ -65,8 +65,9 @@ func (m *Machine) decide(w write) decision {
 	if w.Op == Put {
 		least = charter.Create
 	}
+	opensSum := w.Op == Put && m.terms.BookIssuedAt(w.Key) != nil && m.terms.IsActiveClient(w.Client)
 	switch {
-	case !m.terms.May(w.Client, least, w.Key) && !m.isRecalledDespiteRights(w):
+	case !m.terms.May(w.Client, least, w.Key) && !opensSum && !m.isRecalledDespiteRights(w):
 		return decision{status: Denied}
 	case w.Idempotency.IsSet():
 		return m.applyIdempotently(w)
@@ -88,6 +89,8 @@ func (m *Machine) apply(w write) decision {
 	switch {
 	case !w.MayFollow(old.Revision, old.Exists()):
 		d.status = Conflict
+	case w.rewritesBooks(m.terms, old.Exists()):
+		d = decision{status: Denied}
 	case old.Revision != 0 && !m.terms.May(w.Client, charter.Write, w.Key), (w.Op == Put || w.leavesFirstTombstone()) && m.isAtQuota(w.Client):
 		d = decision{status: Denied}
 	case w.Op == Put || old.Exists() || w.leavesFirstTombstone():

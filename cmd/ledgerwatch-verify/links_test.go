@@ -56,7 +56,7 @@ func TestLinksNoNetworkOrStorage(t *testing.T) {
 func TestVerdictRestsOnNoIO(t *testing.T) {
 	allowed := []string{
 		"bytes", "cmp", "crypto/ed25519", "crypto/hmac", "crypto/sha256", "encoding/binary", "encoding/hex", "encoding/json",
-		"errors", "fmt", "hash", "io", "iter", "maps", "math", "math/bits", "net/netip", "reflect", "regexp", "slices", "sort", "strconv",
+		"errors", "fmt", "hash", "io", "iter", "maps", "math", "math/big", "math/bits", "net/netip", "reflect", "regexp", "slices", "sort", "strconv",
 		"strings", "sync", "sync/atomic", "time", "unicode", "unicode/utf8", "unicode/utf16",
 	}
 	for _, name := range pure {

@@ -20,6 +20,7 @@ const usage = `Usage: ledgerwatch-verify --charter FILE [--json] EVIDENCE [ANSWE
        ledgerwatch-verify --charter FILE [--json] [--value FILE] RECEIPT
        ledgerwatch-verify --charter FILE [--json] [--value FILE] HISTORY [PAGE...]
        ledgerwatch-verify --charter FILE [--json] [--records | --sum] [--key KEY [--value FILE]] EXPORT...
+       ledgerwatch-verify --charter FILE [--json] --books EXPORT...
        ledgerwatch-verify --version
 
 Says who did what, from the union's charter and the evidence alone. EVIDENCE is
@@ -33,6 +34,9 @@ Each EXPORT continues the one before it. --key lists one key's versions in them.
 --records prints each record that existed at the last one's revision, as a line of
 JSON, if all are genuine. --sum prints only the exact sum of their values, which
 must all be whole numbers. With either, the verdict goes to standard error.
+
+--books takes full exports of one revision. It checks that each balanced prefix
+in them holds its opening total plus its issues, and exits with 1 if not.
 
 Exit status:
   0  guilt is proven, and the server is named
@@ -58,6 +62,7 @@ func run(args []string, stdout, stderr io.Writer) int {
 	// Nothing was measured (journal/exact-text-and-sums.md).
 	records := flags.Bool("records", false, "")
 	sum := flags.Bool("sum", false, "")
+	books := flags.Bool("books", false, "")
 	version := flags.Bool("version", false, "")
 	var paths []string
 	for { // package flag stops at the first file, but flags may follow it
@@ -73,12 +78,17 @@ func run(args []string, stdout, stderr io.Writer) int {
 		fmt.Fprintln(stdout, "ledgerwatch-verify", program.This())
 		return exitNoVerdict
 	}
-	if *charterPath == "" || len(paths) == 0 || *records && *sum {
+	if *charterPath == "" || len(paths) == 0 || *records && *sum || *books && (*records || *sum || *key+*valuePath != "") {
 		flags.Usage()
 		return exitNoVerdict
 	}
 
-	r := verify(*charterPath, paths, *key, *valuePath)
+	var r report
+	if *books {
+		r = verifyBooks(*charterPath, paths)
+	} else {
+		r = verify(*charterPath, paths, *key, *valuePath)
+	}
 	if *records || *sum {
 		show := series.printRecords
 		if *sum {

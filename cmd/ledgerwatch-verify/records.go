@@ -111,18 +111,20 @@ func (s series) printRecords(to io.Writer) error {
 // printSum writes the exact sum of the records' values, which may need over 64 bits. It leaves no record out.
 func (s series) printSum(to io.Writer) error {
 	sum := new(big.Int)
-	err := s.eachRecord(func(key []byte, row *export.Row) error {
-		amount, err := strconv.ParseInt(string(row.Value.Data()), 10, 64)
-		if err != nil {
-			return fmt.Errorf("there is no sum, as key %q has the value %.40q, which is no whole number of 64 bits: export a prefix that has only accounts", key, row.Value.Data())
-		}
-		sum.Add(sum, big.NewInt(amount))
-		return nil
-	})
+	err := s.eachRecord(func(key []byte, row *export.Row) error { return addAmount(sum, key, row) })
 	if err == nil {
 		_, err = fmt.Fprintln(to, sum)
 	}
 	return err
+}
+
+func addAmount(sum *big.Int, key []byte, row *export.Row) error {
+	amount, err := strconv.ParseInt(string(row.Value.Data()), 10, 64)
+	if err != nil {
+		return fmt.Errorf("there is no sum, as key %q has the value %.40q, which is no whole number of 64 bits: export a prefix that has only accounts", key, row.Value.Data())
+	}
+	sum.Add(sum, big.NewInt(amount))
+	return nil
 }
 
 func printRecord(to io.Writer, key []byte, row *export.Row) error {

@@ -78,7 +78,22 @@ func describeRules(indent string, rules []charter.Rule) string {
 	for _, r := range rules {
 		rows = append(rows, indent+cli.PlainRow(fmt.Sprintf("%+q", r.Prefix), names(r.Read), names(r.Write), names(r.Create), names(r.Credit)))
 	}
-	return cli.Table(rows) + describeOpenKeys(indent, rules)
+	return cli.Table(rows) + describeBooks(indent, rules) + describeOpenKeys(indent, rules)
+}
+
+func describeBooks(indent string, rules []charter.Rule) (text string) {
+	for _, r := range rules {
+		if r.Balanced {
+			issuers := cmp.Or(strings.Join(r.Issuers, " or "), "nobody")
+			text += indent + cli.PlainRow(fmt.Sprintf("The keys that start with %+q are balanced. Their total opens at %s, and may be changed by %s.", r.Prefix, cmp.Or(r.Opening, "0"), issuers)) + "\n"
+		}
+		if r.Floor != "" {
+			text += indent + cli.PlainRow(fmt.Sprintf("A debit under %+q must leave at least %s.", r.Prefix, r.Floor)) + "\n"
+		} else if r.Balanced {
+			text += indent + fmt.Sprintf("The rule for %+q has no floor, so its accounts may go below 0.\n", r.Prefix)
+		}
+	}
+	return text
 }
 
 func describeOpenKeys(indent string, rules []charter.Rule) (text string) {

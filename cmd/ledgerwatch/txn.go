@@ -32,12 +32,11 @@ Exit status: 0 if "then" happened, 4 if "else" did, and 10 if an add was short, 
   END`,
 	}
 	op := operationFlags(cmd, http.MethodPost)
-	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		var text []byte
-		if len(args) == 0 || args[0] == "-" {
-			text, err = cli.ReadAll("the transaction", cmd.InOrStdin(), gateway.MaxTxnText)
-		} else {
-			text, err = cli.ReadFile("the transaction", args[0], gateway.MaxTxnText)
+	consents := cmd.Flags().StringArray("consent", nil, "add another firm's consent from this `FILE`; give it once for each")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		text, err := readTxn(cmd, args)
+		if err == nil && len(*consents) > 0 {
+			text, err = withConsents(text, *consents)
 		}
 		if err != nil {
 			return err
@@ -45,6 +44,13 @@ Exit status: 0 if "then" happened, 4 if "else" did, and 10 if an add was short, 
 		return op.transact(cmd, text)
 	}
 	return cmd
+}
+
+func readTxn(cmd *cobra.Command, args []string) ([]byte, error) {
+	if len(args) == 0 || args[0] == "-" {
+		return cli.ReadAll("the transaction", cmd.InOrStdin(), gateway.MaxTxnText)
+	}
+	return cli.ReadFile("the transaction", args[0], gateway.MaxTxnText)
 }
 
 func (op *operation) transact(cmd *cobra.Command, text []byte) error {

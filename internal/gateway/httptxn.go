@@ -91,7 +91,7 @@ func (g *Gateway) serveTxn(w http.ResponseWriter, r *http.Request) *Problem {
 // repeatAsWrite answers a transaction whose idempotency key is in use. Its first copy may have come over etcd's API, and been made as one write.
 func (c *call) repeatAsWrite(w http.ResponseWriter, txn *client.Txn) *Problem {
 	write, ok := asOneWrite(txn)
-	if !ok || write.Kind == client.Add {
+	if !ok || write.Kind == client.Add || len(txn.Consents) > 0 {
 		return errReused
 	}
 	write.IdempotencyKey = txn.IdempotencyKey
@@ -115,6 +115,13 @@ func readTxn(w http.ResponseWriter, r *http.Request) (txn client.Txn, problem *P
 	if problem := front.PlainPost(r); problem != nil {
 		return txn, problem
 	}
+	if txn, problem = readTxnText(w, r); problem == nil {
+		txn.IdempotencyKey, problem = idempotencyKeyIn(r.Header)
+	}
+	return txn, problem
+}
+
+func readTxnText(w http.ResponseWriter, r *http.Request) (txn client.Txn, problem *Problem) {
 	body, problem := front.ReadBody(w, r, MaxTxnText, errLongTxnText)
 	if problem != nil {
 		return txn, problem
@@ -123,8 +130,7 @@ func readTxn(w http.ResponseWriter, r *http.Request) (txn client.Txn, problem *P
 	if err != nil {
 		return txn, Invalid.Because("the transaction is not understood, and nothing was changed: %v", err)
 	}
-	txn.IdempotencyKey, problem = idempotencyKeyIn(r.Header)
-	return txn, problem
+	return txn, nil
 }
 
 func showEffect(a client.Action, e client.Effect) TxnEffect {

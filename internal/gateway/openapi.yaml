@@ -188,6 +188,35 @@ paths:
         "422": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
+  /v1/consent:
+    post:
+      operationId: consent
+      tags: [records]
+      summary: Agree to a transaction that another firm will send. It can then take effect once, with this gateway's rights.
+      parameters:
+        - {name: for, in: query, description: The only firm that may send it., schema: {type: string, minLength: 1}}
+        - {name: life, in: query, description: "How long the consent holds, such as 90s or 2h, up to a day.", schema: {type: string, default: 1h}}
+      requestBody:
+        required: true
+        description: The transaction, which must write something and compare no value. Any consents in it are ignored.
+        content: {application/json: {schema: {$ref: "#/components/schemas/Txn"}}}
+      responses:
+        "200":
+          description: The consent. Nothing has been changed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [consent, expires]
+                properties:
+                  consent: {type: string}
+                  expires: {type: string, format: date-time, description: By the union's time.}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "411": {$ref: "#/components/responses/Invalid"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "415": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Refused"}
   /v1/history/{key}:
     get:
       operationId: keyHistory
@@ -536,6 +565,7 @@ components:
         if: {type: array, maxItems: 128, items: {$ref: "#/components/schemas/Comparison"}}
         then: {type: array, description: What happens if all comparisons hold. It writes a key at most once., items: {$ref: "#/components/schemas/Action"}}
         else: {type: array, description: What happens otherwise., items: {$ref: "#/components/schemas/Action"}}
+        consents: {type: array, maxItems: 32, description: What other firms got from /v1/consent for the same transaction., items: {type: string}}
       example:
         if: [{key: pay/17, create_revision: "0"}]
         then: [{add: acct/f2, by: "-100", floor: "0"}, {add: acct/f3, by: "100"}, {put: pay/17, value: f2 pays f3 100}]

@@ -20,6 +20,8 @@ type txnText struct {
 	If   []compareText `json:"if" strict:"nonnull"`
 	Then []actionText  `json:"then" strict:"nonnull"`
 	Else []actionText  `json:"else" strict:"nonnull"`
+
+	Consents []plain `json:"consents" strict:"nonnull"`
 }
 
 type compareText struct {
@@ -104,10 +106,11 @@ func parseTxnText(body []byte) (txn client.Txn, err error) {
 	if len(text.If)+len(text.Then)+len(text.Else) == 0 {
 		return txn, errors.New(`the transaction is empty: give it "if", "then" or "else"`)
 	}
-	var errs [3]error
+	var errs [4]error
 	txn.If, errs[0] = parseEach("if", text.If, (*compareText).parse)
 	txn.Then, errs[1] = parseEach("then", text.Then, (*actionText).parse)
 	txn.Else, errs[2] = parseEach("else", text.Else, (*actionText).parse)
+	txn.Consents, errs[3] = parseEach("consents", text.Consents, parseConsent)
 	return txn, cmp.Or(errs[:]...)
 }
 
@@ -119,6 +122,13 @@ func parseEach[Text, Part any](name string, texts []Text, parse func(*Text) (Par
 		}
 	}
 	return parts, nil
+}
+
+func parseConsent(text *plain) (c client.Consent, err error) {
+	if c.UnmarshalText(text.bytes) != nil {
+		err = errors.New(`is not a consent: give the whole text that the consenting firm got as "consent"`)
+	}
+	return c, err
 }
 
 // twin returns whichever of a field and its twin in base64 was given, and how many of them were.

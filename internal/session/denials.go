@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,8 +29,34 @@ func (s *Session) denialOf(q *reference.Request) error {
 	return s.denialOfTxn(&reference.Txn{Actions: []reference.Action{{Op: q.Op, Key: q.Key}}})
 }
 
+// denialOfAttempt returns the error of a transaction that was denied when a shard had some clock. A vote gives no reason, so it works that out.
+func (s *Session) denialOfAttempt(t *reference.Txn, clock reference.Time) error {
+	c := s.charter()
+	switch err := cmp.Or(t.CheckBooks(c), t.CheckConsents(s.checker)); {
+	case err != nil:
+		return deniedAs(err)
+	case len(t.Consents) == 0 || !t.IsAllowed(c, s.signer.Member):
+		return s.denialOfTxn(t)
+	case t.HasLapsedConsent(clock, s.eraOfDecider(t)):
+		return deniedAs(reference.ErrConsentLapsed)
+	case slices.ContainsFunc(t.Actions, func(a reference.Action) bool { return a.Op == reference.Put }):
+		return deniedAs(errors.New("either a consent has been used already, in which case the transaction has happened once, or a put may not be made"))
+	}
+	return deniedAs(errors.New("it seems that a consent has been used already, in which case the transaction has happened once"))
+}
+
+func deniedAs(reason error) error { return fmt.Errorf("%w (%w)", ErrDenied, reason) }
+
 func (s *Session) denialOfTxn(t *reference.Txn) error {
-	if c := s.charter(); c.Limits().Quota != 0 && t.IsAllowed(c, s.signer.Member) {
+	c := s.charter()
+	rewrite := slices.IndexFunc(t.Actions, func(a reference.Action) bool {
+		return a.Op != reference.Get && a.Op != reference.Add && c.IsInBooks(a.Key)
+	})
+	switch {
+	case !t.IsAllowed(c, s.signer.Member):
+	case rewrite >= 0:
+		return deniedAs(reference.ErrOnlyAdds(t.Actions[rewrite].Key))
+	case c.Limits().Quota != 0:
 		return errMayBeOverQuota
 	}
 	return ErrDenied

@@ -163,13 +163,13 @@ func Condition(r *http.Request, parameters ...string) (revision uint64, has bool
 }
 
 // PlainPost refuses a POST that has a query or a header which would be ignored.
-func PlainPost(r *http.Request) *Problem {
+func PlainPost(r *http.Request, parameters ...string) *Problem {
 	for _, name := range append([]string{"If-Match", "If-None-Match"}, unhonoured...) {
 		if r.Header[name] != nil {
 			return Invalid.Because("that path does not take the header %s: all that a request asks is in its body", name)
 		}
 	}
-	_, problem := Query(r)
+	_, problem := Query(r, parameters...)
 	return problem
 }
 

@@ -1,0 +1,96 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// An audit is what some exports show of one book. A number is nil until an export has all the keys for it.
+type audit struct {
+	charter.Book
+	total, issued *big.Int
+}
+
+// verifyBooks checks that each book in some full exports of one revision comes to its opening total and its issues.
+func verifyBooks(charterPath string, paths []string) report {
+	c, err := readCharter(charterPath)
+	if err != nil {
+		return noVerdict(err)
+	}
+	all := report{Verdict: "genuine", Exit: exitGenuine, Kind: "export"}
+	var audits []audit
+	for _, path := range paths {
+		r := verifyExports(charterPath, []string{path}, "", "")
+		if r.Exit != exitGenuine {
+			return r
+		}
+		found := r.Exports[0]
+		if all.Exports = append(all.Exports, found); found.Since != "" || found.Revision != all.Exports[0].Revision {
+			return noVerdict(fmt.Errorf("--books needs full exports of one revision: take %s again with --revision %d", path, all.Exports[0].Revision))
+		}
+		if audits == nil {
+			for _, book := range c.At(found.Keys.Charter).Books() {
+				audits = append(audits, audit{Book: book})
+			}
+		}
+		if err := addUp(c, series{charterPath, []string{path}, r.Exports}, audits); err != nil {
+			return noVerdict(fmt.Errorf("%s: %w", path, err))
+		}
+	}
+	return judgeBooks(all, slices.DeleteFunc(audits, func(a audit) bool { return a.total == nil }))
+}
+
+// addUp fills in the numbers for which one export has all the keys.
+func addUp(c *charter.Charter, s series, audits []audit) error {
+	spans := s.found[0].Keys.Spans(c)
+	type sum struct {
+		of     reference.Spans
+		amount *big.Int
+	}
+	var sums []sum
+	count := func(of reference.Span, into **big.Int) {
+		if *into == nil && spans.Covers(of) {
+			*into = new(big.Int)
+			sums = append(sums, sum{reference.Spans{of}, *into})
+		}
+	}
+	for i := range audits {
+		count(reference.Prefix(audits[i].Prefix), &audits[i].total)
+		count(reference.Only(audits[i].IssuedKey), &audits[i].issued)
+	}
+	return s.eachRecord(func(key []byte, row *export.Row) error {
+		if i := slices.IndexFunc(sums, func(s sum) bool { return s.of.Has(key) }); i >= 0 {
+			return addAmount(sums[i].amount, key, row)
+		}
+		return nil
+	})
+}
+
+func judgeBooks(r report, audits []audit) report {
+	if len(audits) == 0 {
+		return noVerdict(errors.New("no export has all the accounts of a balanced prefix: export one as a client that may read all of it"))
+	}
+	lines, isBalanced := []string{fmt.Sprintf("The exports are genuine, and as of revision %d.", r.Exports[0].Revision)}, true
+	for _, a := range audits {
+		if a.issued == nil {
+			return noVerdict(fmt.Errorf("no export has the key %q, which sums the issues: export that too, with --revision %d", a.IssuedKey, r.Exports[0].Revision))
+		}
+		excess := new(big.Int).Sub(a.total, a.issued)
+		verdict := "BALANCED"
+		if excess.Sub(excess, big.NewInt(a.Opening)); excess.Sign() != 0 {
+			verdict, isBalanced = fmt.Sprintf("NOT BALANCED, by %v", excess), false
+		}
+		lines = append(lines, fmt.Sprintf("%s: the accounts under %q hold %v. They opened with %d, and %v has been issued.", verdict, a.Prefix, a.total, a.Opening, a.issued))
+	}
+	if r.Text = strings.Join(lines, "\n"); !isBalanced {
+		r.Verdict, r.Exit = "unbalanced", exitInvalid
+	}
+	return r
+}

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/transfer"
+)
+
+func TestAnAuditorChecksTheBooks(t *testing.T) {
+	t.Chdir(t.TempDir())
+	everyone := []string{charter.Everyone}
+	u, ctx := labtest.InProcess(t, 4, 4, 1, 2, func(d *charter.Draft) {
+		d.Access = []charter.Rule{
+			{Prefix: "eur/", Balanced: true, Issuers: []string{"f1"}, Read: everyone, Write: everyone},
+			{Prefix: "usd/", Balanced: true, Opening: "5", Read: everyone, Write: everyone},
+		}
+	}), labtest.Context(t)
+	door := must(gateway.Open(gateway.Config{Charter: u.Charter, Key: chartertest.Key("c1"), Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0"}))
+	labtest.Background(t, door.Run)
+	g := &transfer.Gateway{URL: "http://" + door.HTTPAddress(), Transport: http.DefaultTransport, Patience: labtest.Patience, Parallel: 2}
+	must(g, g.Connect(ctx))
+	c := u.Client("c1")
+	var revision uint64
+	for key, amount := range map[string]int64{"eur/a": 999_999_999_999_999_963, "eur/b": 38} {
+		must(c.Put(ctx, []byte(key), []byte("0")))
+		revision = must(c.Txn(ctx, client.Txn{Then: []client.Action{{Kind: client.Add, Key: []byte(key), By: amount}}})).Revision
+	}
+	for path, prefix := range map[string]string{"eur": "eur/", "part": "eur/a", "issued": charter.IssuedPrefix, "all": ""} {
+		must(g.Export(ctx, transfer.ExportOptions{Path: path, Prefix: []byte(prefix), Revision: revision}))
+	}
+	must(g.Export(ctx, transfer.ExportOptions{Path: "later", Prefix: []byte(charter.IssuedPrefix)}))
+	must(0, os.WriteFile("charter", u.Charter.File(), 0o600))
+	for _, c := range []struct {
+		files string
+		exit  int
+		says  string
+	}{
+		{"eur issued", exitGenuine, "hold 1000000000000000001. They opened with 0, and 1000000000000000001 has been issued"},
+		{"all eur", exitInvalid, `NOT BALANCED, by -5: the accounts under "usd/"`},
+		{"eur", exitNoVerdict, "sums the issues"},
+		{"part issued", exitNoVerdict, "all the accounts"},
+		{"eur later", exitNoVerdict, "one revision"},
+	} {
+		var said strings.Builder
+		if exit := run(strings.Fields("--charter charter --books "+c.files), &said, &said); exit != c.exit || !strings.Contains(said.String(), c.says) {
+			t.Errorf("%s: exit %d, want %d and %q in:\n%s", c.files, exit, c.exit, c.says, &said)
+		}
+	}
+}

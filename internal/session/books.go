@@ -1,0 +1,74 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// isOpening reports whether a put opens an account in balanced books, and so must have the fixed salt.
+func (s *Session) isOpening(key, data []byte) bool {
+	return string(data) == "0" && s.charter().IsInBooks(key)
+}
+
+// findIssues works out the adds to sums of issues that would balance a transaction. It leaves out those that no signer may make.
+func (t *Txn) findIssues(c *charter.Charter, mayIssue func(*charter.Book) bool) {
+	t.issues = nil
+	books := c.Books()
+	if !slices.ContainsFunc(slices.Concat(t.Then, t.Else), func(a Action) bool { return a.Kind == reference.Add && c.BookOf(a.Key) != nil }) {
+		return
+	}
+	body, _ := t.outline()
+	for i := range books {
+		for _, branch := range [...]Branch{Then, Else} {
+			book := &books[i]
+			sum := body.Imbalance(book, branch == Else)
+			if sum.Sign() != 0 && sum.IsInt64() && writeOf(t.Actions(branch), book.IssuedKey) == nil && mayIssue(book) {
+				t.issues = append(t.issues, reference.Action{Else: branch == Else, Op: reference.Add, Key: book.IssuedKey, By: sum.Int64(), Floor: reference.NoFloor})
+			}
+		}
+	}
+}
+
+// StartTxn is [Session.Start] for a transaction that has passed its Check, and compares no value. Its done may call StartTxn too.
+func (s *Session) StartTxn(txn Txn, timeout time.Duration, done func(*TxnResult, error)) {
+	c := s.charter()
+	if len(c.Books()) > 0 {
+		txn.findIssues(c, func(book *charter.Book) bool {
+			hasIssued := func(given Consent) bool { return c.MayIssue(given.body.Client, book) }
+			return c.MayIssue(s.signer.Member, book) || slices.ContainsFunc(txn.Consents, hasIssued)
+		})
+	}
+	if len(txn.issues) == 0 {
+		s.coordinate(txn, timeout, done)
+		return
+	}
+	if err := txn.checkSize(); err != nil {
+		done(nil, fmt.Errorf("%w, with the sum of issues that it changes", err))
+		return
+	}
+	s.openSums(txn, txn.issues, s.host.Now()+min(timeout, MaxTimeout), done)
+}
+
+// openSums puts 0 in each of some sums of issues that is absent, and then carries out the transaction.
+func (s *Session) openSums(txn Txn, sums []reference.Action, deadline time.Duration, done func(*TxnResult, error)) {
+	left := deadline - s.host.Now()
+	if len(sums) == 0 {
+		s.coordinate(txn, left, done)
+		return
+	}
+	s.Start(Op{Kind: reference.Put, Key: sums[0].Key, Value: []byte("0"), If: true}, left, func(_ *Result, err error) {
+		switch {
+		case err == nil:
+			s.openSums(txn, sums[1:], deadline, done)
+		case errors.Is(err, ErrUnknown): // but the transaction has not left
+			done(nil, fmt.Errorf("%w (the shard that records issues did not answer in time)", ErrRefused))
+		default:
+			done(nil, err)
+		}
+	})
+}
