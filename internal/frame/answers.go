@@ -17,6 +17,7 @@ import (
 type Answers struct {
 	Parcel *sealing.Parcel
 	Shown  []*Shown // one for each statement, which is nil unless the server leads that shard
+	Credit bool     // as in [Replies]
 
 	Said []epoch.Vouch // set by decoding
 
@@ -56,6 +57,7 @@ func (f *Answers) size() int {
 }
 
 func (f *Answers) append(b []byte, c *coder) []byte {
+	b = wire.AppendBool(b, f.Credit)
 	start := len(b)
 	b = f.Parcel.Append(b)
 	c.tally.Commitment += uint64(len(b) - start)
@@ -66,7 +68,7 @@ func (f *Answers) append(b []byte, c *coder) []byte {
 }
 
 func (f *Answers) read(r *wire.Reader, c *coder) {
-	f.Parcel = new(sealing.Parcel)
+	f.Credit, f.Parcel = r.Bool(), new(sealing.Parcel)
 	if f.Parcel.Read(r); len(f.Parcel.Statements) > MaxCalls || f.Parcel.Seal.Server != c.from {
 		r.Fail("too many answers, or another server's seal")
 	}

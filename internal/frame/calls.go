@@ -2,6 +2,7 @@ package frame
 
 import (
 	"errors"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
@@ -20,7 +21,11 @@ const MaxCalls = 1 << 12
 // calls that it has taken, and forgets those. The client then sends its open calls again.
 //
 // Decoding checks that a client sends only its own requests, that each write is signed, and that each value matches.
-type Requests struct{ Calls []Call }
+type Requests struct {
+	Calls []Call
+
+	HasWaited bool // set by a server's scheduler, if that had no room for them at first
+}
 
 // A Call is one request.
 type Call struct {
@@ -30,12 +35,32 @@ type Call struct {
 	Value   reference.Value
 	// AsOf, unless it is 0, asks again for a direct read, and for no record that was written after this entry.
 	AsOf uint64
+	// Left is how much longer its caller waits, or 0 for no limit. It travels in whole milliseconds. A server drops a call that has waited so long.
+	Left time.Duration
 
 	Shard charter.Shard // set by decoding
 }
 
 // Size is about the bytes of the call.
 func (q *Call) Size() int { return 256 + len(q.Request.Key) + q.Request.Step.Size() + len(q.Value) }
+
+// mostLeft stands for any longer time.
+const mostLeft = time.Hour
+
+// Spend takes a wait off the time that the call has left, and reports whether it has any more.
+func (q *Call) Spend(wait time.Duration) bool {
+	if q.Left == 0 {
+		return true
+	}
+	q.Left -= wait
+	return q.Left > 0
+}
+
+// IsFinishing reports whether the call takes no lock, and may release some.
+func (q *Call) IsFinishing() bool {
+	step := q.Request.Step
+	return step != nil && step.Txn != nil && !step.Prepare
+}
 
 // way is 0 for the ordered path, or else one more than AsOf.
 func (q *Call) way() uint64 {
@@ -49,6 +74,7 @@ func (q *Call) read(r *wire.Reader) {
 	q.Epoch = r.Uint()
 	way := r.Uint()
 	q.Direct, q.AsOf = way > 0, max(way, 1)-1
+	q.Left = time.Duration(r.UintBelow(uint64(mostLeft.Milliseconds())+1)) * time.Millisecond
 	q.Request.Read(r)
 	q.Value = r.Bytes(reference.MaxValues)
 }
@@ -65,7 +91,9 @@ func (f *Requests) size() (n int) {
 func (f *Requests) append(b []byte, c *coder) []byte {
 	return wire.AppendList(b, f.Calls, func(q *Call, b []byte) []byte {
 		c.tally.Commitment += uint64(len(q.Request.Signature))
-		return wire.AppendBytes(q.Request.Append(wire.AppendUint(wire.AppendUint(b, q.Epoch), q.way())), q.Value)
+		left := uint64((min(max(q.Left, 0), mostLeft) + time.Millisecond - 1).Milliseconds())
+		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, q.Epoch), q.way()), left)
+		return wire.AppendBytes(q.Request.Append(b), q.Value)
 	})
 }
 
@@ -121,6 +149,9 @@ const maxValue = reference.MaxValue + 16
 // and that each value matches. The receiver must still see that the vouches are those of a certified epoch's members.
 type Replies struct {
 	Replies []Reply
+	// Credit says that the server has lately had room for every call of the receiver's firm.
+	// However long these have taken, the client may then send as many as it has.
+	Credit bool
 
 	// Strays are set by decoding: the genuine vouches of the first reply that is no receipt. That reply and all after it are left out.
 	Strays []epoch.SignedVouch
@@ -160,7 +191,7 @@ func (f *Replies) size() (n int) {
 }
 
 func (f *Replies) append(b []byte, c *coder) []byte {
-	return wire.AppendList(b, f.Replies, func(p *Reply, b []byte) []byte {
+	return wire.AppendList(wire.AppendBool(b, f.Credit), f.Replies, func(p *Reply, b []byte) []byte {
 		start := len(b)
 		b = p.Vouches.Append(b, &c.seals)
 		c.tally.Commitment += uint64(len(b) - start)
@@ -173,6 +204,7 @@ func (f *Replies) append(b []byte, c *coder) []byte {
 
 func (f *Replies) read(r *wire.Reader, c *coder) {
 	sound := 0
+	f.Credit = r.Bool()
 	f.Replies = wire.ReadList(r, MaxCalls, func(p *Reply, r *wire.Reader) {
 		p.Vouches = new(epoch.Vouches)
 		p.Vouches.Read(r, &c.seals)
@@ -227,8 +259,32 @@ func (a *Answer) open(root wire.Hash) error {
 }
 
 // Busy says that a server has shed some requests, which it names by their digests. Nobody vouches for that, so a write may take effect all the same.
-type Busy struct{ Requests []wire.Hash }
+type Busy struct {
+	Requests []wire.Hash
+	Reason   BusyReason
+}
 
-func (*Busy) kind() kind                         { return kindBusy }
-func (f *Busy) append(b []byte, _ *coder) []byte { return wire.AppendHashes(b, f.Requests) }
-func (f *Busy) read(r *wire.Reader, _ *coder)    { f.Requests = r.Hashes(MaxCalls) }
+// A BusyReason is why a server has shed a request.
+type BusyReason uint8
+
+const (
+	// Full says that too much of the firm's waits there, or that the client is slow to read. Only this asks it to send less.
+	Full BusyReason = iota
+	// NotNow says that a rule keeps the request out for now, as one about the time, a quota or an upgrade does.
+	NotNow
+	// NotDirectly declines a direct read, which the ordered path may answer.
+	NotDirectly
+	// BusyReasons is how many there are.
+	BusyReasons
+)
+
+func (*Busy) kind() kind { return kindBusy }
+
+func (f *Busy) append(b []byte, _ *coder) []byte {
+	return wire.AppendHashes(wire.AppendUint(b, uint64(f.Reason)), f.Requests)
+}
+
+func (f *Busy) read(r *wire.Reader, _ *coder) {
+	f.Reason = BusyReason(r.UintBelow(uint64(BusyReasons)))
+	f.Requests = r.Hashes(MaxCalls)
+}

@@ -88,7 +88,7 @@ func TestRequestsAreShedByNameBeforeTheyAreChecked(t *testing.T) {
 	open(to.Member)
 	client, shed := open(id), reads(id, 2)
 	shed.Calls[1].Request.Op = reference.Delete
-	client.Send(to, reads(id, maxQueueWeight))
+	client.Send(to, reads(id, mostWaiting))
 	client.Send(to, shed)
 	busy := nextFrame(t, client.Events).(*frame.Busy)
 	for i := range shed.Calls {

@@ -1,12 +1,14 @@
 package loop
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/server/admission"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
@@ -15,13 +17,13 @@ const turnAwayPause = time.Millisecond
 
 // receive runs on a connection's goroutine, and holds the sender back while it waits.
 func (l *Loop) receive(from transport.Peer, _ transport.Lane, b []byte) {
-	e, sender := Event{From: from}, l.Checker.Charter().Member(from.Member)
+	e, sender := Event{From: from, at: l.Now()}, l.Checker.Charter().Member(from.Member)
 	if weight, ok := l.weighRequests(sender, b); ok {
-		l.request(sender, waiter{Event: e, weight: weight, since: l.Now()}, b)
+		l.request(sender, e, weight, b)
 		return
 	}
 	source, large := l.sourceOf(sender, b), len(b) > largeFrame
-	if l.isServer() || !frame.Routine(b) || isPutOut(sender) { // a client's routine frames take longer to decode than to handle
+	if l.isServer() || !frame.Routine(b) || admission.IsPutOut(sender) { // a client's routine frames take longer to decode than to handle
 		if e.source, e.large = source, large; !source.enter(large) {
 			return
 		}
@@ -32,8 +34,8 @@ func (l *Loop) receive(from transport.Peer, _ transport.Lane, b []byte) {
 		l.postAndWait(source.events, e)
 	case e.Frame != nil:
 		l.postTo(source.events, e)
-	case e.source != nil:
-		e.source.giveUp(e.large)
+	default:
+		e.release()
 	}
 }
 
@@ -47,41 +49,36 @@ func (l *Loop) postAndWait(events chan<- Event, e Event) {
 	}
 }
 
-// isPutOut reports whether a member takes nothing from its firm's shares. Its key may be in a thief's hands.
-func isPutOut(m *charter.Member) bool {
-	return m.Standing == charter.Evicted || m.Standing == charter.Revoked
-}
-
-// weighRequests reports whether a frame is for the admission queue. Requests that a server passes on have been through its own.
+// weighRequests reports whether a frame has a client's calls for a server. Those that a server passes on have had their turn there.
 func (l *Loop) weighRequests(sender *charter.Member, b []byte) (int, bool) {
-	if !l.isServer() || sender.Role != charter.Client || isPutOut(sender) {
+	if !l.isServer() || sender.Role != charter.Client || admission.IsPutOut(sender) {
 		return 0, false
 	}
 	calls, ok := frame.PeekRequests(b)
-	return weight(calls, len(b)), ok
+	return 1 + admission.Weight(calls, len(b)), ok
 }
 
-// reserveFor returns nil if the firm's queue is long, or if there might be no room for the replies.
-func (l *Loop) reserveFor(sender *charter.Member, w *waiter) *firmQueue {
-	if l.net.Congested(w.From) {
+// reserveFor returns nil if too many of the firm's calls wait, or if there might be no room for the replies.
+func (l *Loop) reserveFor(sender *charter.Member, from transport.Peer, weight int) *reservation {
+	if l.net.Congested(from) {
 		return nil
 	}
-	return l.admission.reserve(sender.Firm, w.weight, w.since)
+	return l.reserve(sender.Firm, weight)
 }
 
-// request puts a batch of requests in its firm's queue, or turns it away before any of its
-// signatures or values is checked. No correct client makes a huge one.
-func (l *Loop) request(sender *charter.Member, w waiter, b []byte) {
+// request posts a frame of calls, or turns it away before any of its signatures or values is checked. No correct client makes a huge one.
+// A bad frame is posted as an empty one, so that it takes its firm's turn all the same.
+func (l *Loop) request(sender *charter.Member, e Event, weight int, b []byte) {
 	<-l.opened
 	if len(b) <= hugeFrame {
-		if queue := l.reserveFor(sender, &w); queue != nil {
-			w.Frame = l.decode(sender, b)
-			l.admission.join(queue, w)
+		if e.reserved = l.reserveFor(sender, e.From, weight); e.reserved != nil {
+			e.Frame = cmp.Or[frame.Frame](l.decode(sender, b), new(frame.Requests))
+			l.Post(e)
 			return
 		}
 	}
 	if busy := frame.Shed(b); busy != nil {
-		l.Send(w.From, busy)
+		l.Send(e.From, busy)
 	}
 	time.Sleep(turnAwayPause)
 }

@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/server/admission"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
@@ -42,7 +43,6 @@ type source struct {
 	// gets one processor for its large frames, and a part of all for the others, however many connections it has.
 	decoding, decodingLarge chan struct{}
 	paidAt                  atomic.Int64 // when its share will have paid for the time that it has taken
-	turn
 }
 
 type sourceKind uint8
@@ -63,7 +63,7 @@ type sourceName struct {
 func (l *Loop) sourceOf(sender *charter.Member, b []byte) *source {
 	name := sourceName{firm: sender.Firm}
 	switch {
-	case isPutOut(sender):
+	case admission.IsPutOut(sender):
 		name = sourceName{kind: fromPutOut}
 	case sender.Role == charter.Client:
 		name.kind = fromClients
@@ -139,13 +139,10 @@ func (s *source) enterNow() bool {
 	}
 }
 
-// leave gives up a place, and charges for the time since its event began to run.
-func (s *source) leave(began time.Duration, e Event) {
+// charge counts the time that a frame has just taken.
+func (s *source) charge(took time.Duration) {
 	if s.metered {
-		s.paidAt.Store(max(s.paidAt.Load(), int64(began)) + int64(timeShare*min(s.loop.Now()-began, maxCharged)))
-	}
-	if !e.hasMore {
-		s.giveUp(e.large)
+		s.paidAt.Store(max(s.paidAt.Load(), int64(s.loop.Now()-took)) + int64(timeShare*min(took, maxCharged)))
 	}
 }
 

@@ -10,14 +10,14 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/server/admission"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
 func TestAPauseIsNotChargedToTheFirmWhoseFrameWasBeingHandled(t *testing.T) {
 	for _, pause := range []time.Duration{300 * time.Millisecond, time.Second, time.Hour} {
 		s := &source{loop: &Loop{timer: since(time.Now().Add(-pause))}, metered: true, places: make(chan struct{}, 1)}
-		s.places <- struct{}{}
-		s.leave(0, Event{})
+		s.charge(pause)
 		if !s.enterNow() {
 			t.Errorf("after a pause of %v the firm is shut out until %v", pause, time.Duration(s.paidAt.Load()))
 		}
@@ -105,7 +105,7 @@ func TestHugeFrameIsCountedUntilItHasBeenHandled(t *testing.T) {
 				}
 			}
 			expect(0, "at first")
-			l.RunInTurn(<-l.Events, func(transport.Peer, frame.Frame) {})
+			l.Schedule(<-l.Events, admission.New(l.Now), func(transport.Peer, frame.Frame) {})
 			expect(1, "when one has been handled")
 			close(l.stop)
 			expect(2, "when the loop is closed")

@@ -5,6 +5,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/server/admission"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/tuning"
 )
@@ -52,7 +53,7 @@ type sweeper struct {
 }
 
 type heard struct {
-	waiter
+	Event
 	bytes []byte
 }
 
@@ -116,9 +117,9 @@ func (b *sweeper) run() {
 // take reports whether a frame could be given a place and be decoded, with no waiting and within its firm's part of the sweep.
 func (b *sweeper) take(from transport.Peer, bytes []byte) bool {
 	sender := b.Checker.Charter().Member(from.Member)
-	h := heard{waiter: waiter{Event: Event{From: from}, since: b.Now()}, bytes: bytes}
+	h := heard{Event: Event{From: from, at: b.Now()}, bytes: bytes}
 	spent := b.spent.Of(sender.Firm)
-	if isPutOut(sender) || !frame.Routine(bytes) || h.since < b.keptOut[sender.ID] {
+	if admission.IsPutOut(sender) || !frame.Routine(bytes) || h.at < b.keptOut[sender.ID] {
 		return false
 	}
 	if spent.bytes += len(bytes); spent.bytes > bytesEach || !b.place(sender, &h) {
@@ -128,7 +129,7 @@ func (b *sweeper) take(from transport.Peer, bytes []byte) bool {
 	h.Frame = b.decodeOnTrust(&h)
 	if spent.signatures += b.batch.Len() - before; h.Frame == nil || spent.signatures > signaturesEach {
 		b.batch.Truncate(before)
-		b.displace(&h)
+		h.release()
 		return false
 	}
 	b.heard = append(b.heard, h)
@@ -140,21 +141,11 @@ func (b *sweeper) place(sender *charter.Member, h *heard) bool {
 		return true
 	}
 	if weight, ok := b.weighRequests(sender, h.bytes); ok {
-		h.weight = weight
-		h.queue = b.reserveFor(sender, &h.waiter)
-		return h.queue != nil
+		h.reserved = b.reserveFor(sender, h.From, weight)
+		return h.reserved != nil
 	}
 	h.source = b.sourceOf(sender, h.bytes)
 	return h.source.enterNow()
-}
-
-func (b *sweeper) displace(h *heard) {
-	switch {
-	case h.queue != nil:
-		b.admission.cancel(h.queue, h.weight)
-	case h.source != nil:
-		h.source.giveUp(false)
-	}
 }
 
 // decodeOnTrust leaves a frame's signatures to the batch. It returns nil for a bad frame.
@@ -171,13 +162,10 @@ func (b *sweeper) deliver() {
 		if !good {
 			b.decodeAgain(h)
 		}
-		switch {
-		case h.queue != nil:
-			b.admission.join(h.queue, h.waiter)
-		case h.Frame != nil:
+		if h.Frame == nil {
+			h.release()
+		} else {
 			events = append(events, h.Event)
-		case h.source != nil:
-			h.source.giveUp(false)
 		}
 	}
 	clear(b.heard)

@@ -39,15 +39,16 @@ func TestAForgeryInASweepIsDroppedAndSpoilsNothingElse(t *testing.T) {
 		for missing := 4 - min(1, round/10); missing > 0; {
 			select {
 			case e := <-l.Events:
-				e.Run(func(transport.Peer, frame.Frame) {})
+				e.Run(func(_ transport.Peer, f frame.Frame) {
+					for _, q := range f.(*frame.Requests).Calls {
+						if missing--; q.Request.If {
+							t.Fatal("a forged write was let in")
+						}
+					}
+				})
 			case <-deadline:
 				t.Fatalf("round %d: %d good writes never came", round, missing)
 			}
-			l.Admit(maxQueueWeight, func(_ transport.Peer, f frame.Frame) {
-				if missing--; f.(*frame.Requests).Calls[0].Request.If {
-					t.Fatal("a forged write was let in")
-				}
-			})
 		}
 	}
 }

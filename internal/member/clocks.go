@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -79,7 +80,7 @@ func (l *leader) holdBack(c call, latest reference.Time) bool {
 	}
 	wait, isPlausible := srv.Clock.UntilReached(srv.Now(), highest)
 	if !isPlausible {
-		srv.Out.Shed(c.from, c.Request.Digest())
+		srv.Out.Shed(c.from, c.Request.Digest(), frame.NotNow)
 		return true
 	}
 	if due := srv.Now() + wait; l.untimely.count == 0 || due < l.timelyAt {

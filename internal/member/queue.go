@@ -2,6 +2,7 @@ package member
 
 import (
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/window"
 )
 
@@ -52,6 +53,15 @@ func (f *fairQueue) pop(srv *Server, mostBytes int) (c call, ok bool) {
 	return c, ok
 }
 
+// noteWaits withholds credit from the firms whose calls have found no room.
+func (f *fairQueue) noteWaits(srv *Server) {
+	for i := 0; f.count > 0 && i < len(f.firms); i++ {
+		if calls := f.firms[i].calls; len(calls) > 0 {
+			srv.NoteWait(calls[0].from.Member)
+		}
+	}
+}
+
 func (f *fairQueue) firmsWaiting() (n int) {
 	for i := range f.firms {
 		n += min(len(f.firms[i].calls), 1)
@@ -87,7 +97,7 @@ type queue struct {
 // add queues a call, or sheds it if too much waits already.
 func (q *queue) add(srv *Server, c call) (isQueued bool) {
 	if q.bytes >= queueBytes || q.bytes >= shortQueueBytes && srv.backlog >= serverBacklog {
-		srv.Out.Shed(c.from, c.Request.Digest())
+		srv.Out.Shed(c.from, c.Request.Digest(), frame.Full)
 		return false
 	}
 	q.push(srv, c)
@@ -119,9 +129,13 @@ func (q *queue) takeAll(srv *Server) []call {
 	return calls
 }
 
-// expire drops the calls that have waited so long that their clients will have sent them again.
+// expire drops the calls that have waited so long that their clients have given up, or will have sent them again.
 func (q *queue) expire(srv *Server) {
-	for len(q.calls) > 0 && srv.Now()-q.calls[0].at > 4*srv.Peers.Timeout() {
-		q.pop(srv, len(q.calls[0].Value))
+	for len(q.calls) > 0 {
+		c := &q.calls[0]
+		if waited := srv.Now() - c.at; waited <= 4*srv.Peers.Timeout() && (c.Left == 0 || waited < c.Left) {
+			return
+		}
+		q.pop(srv, len(c.Value))
 	}
 }

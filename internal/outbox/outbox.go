@@ -42,7 +42,7 @@ type receiver struct {
 	finals    []*epoch.Vouches
 	relayed   []frame.SignedReport
 	forwarded []frame.Call
-	shed      []wire.Hash
+	shed      [frame.BusyReasons][]wire.Hash
 	answers   []answer
 	held      int // the bytes of their values
 }
@@ -78,9 +78,9 @@ func (o *Outbox) Answer(to transport.Peer, v *epoch.Vouches, a frame.Answer, loa
 }
 
 // Shed tells a client that a request was not taken.
-func (o *Outbox) Shed(to transport.Peer, request wire.Hash) {
+func (o *Outbox) Shed(to transport.Peer, request wire.Hash, why frame.BusyReason) {
 	r := o.to(to)
-	r.shed = append(r.shed, request)
+	r.shed[why] = append(r.shed[why], request)
 }
 
 // Forward passes a client's call on to its shard's leader.
@@ -165,8 +165,10 @@ func (r *receiver) frames(out []frame.Outgoing, shards int) []frame.Outgoing {
 	for some := range slices.Chunk(r.relayed, frame.MaxCalls) {
 		send(&frame.Relay{Reports: some})
 	}
-	for some := range slices.Chunk(r.shed, frame.MaxCalls) {
-		send(&frame.Busy{Requests: some})
+	for why := range frame.BusyReasons {
+		for some := range slices.Chunk(r.shed[why], frame.MaxCalls) {
+			send(&frame.Busy{Requests: some, Reason: why})
+		}
 	}
 	for calls := r.forwarded; len(calls) > 0; {
 		n := 0

@@ -57,8 +57,6 @@ const (
 )
 
 const (
-	// batchCalls bounds the calls in one batch, and so how long pings and vouches wait for it.
-	batchCalls = 2048
 	// mostUnsynced is the bytes that may wait for a sync before the server takes no more calls.
 	mostUnsynced = 32 << 20
 )

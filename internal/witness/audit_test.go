@@ -13,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/server/admission"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/merkle"
 	"quayside.example/ledgerwatch/reference"
@@ -199,7 +200,7 @@ func TestALedgerIsShownOnlyToThoseWhoMayReadIt(t *testing.T) {
 	for ctx := labtest.Context(t); got == nil; {
 		select {
 		case e := <-l.Events:
-			l.RunInTurn(e, func(_ transport.Peer, f frame.Frame) { got, _ = f.(*frame.Excerpt) })
+			l.Schedule(e, admission.New(l.Now), func(_ transport.Peer, f frame.Frame) { got, _ = f.(*frame.Excerpt) })
 		case <-ctx.Done():
 			t.Fatal("no answer")
 		}

@@ -14,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/server/admission"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -31,7 +32,7 @@ func (s *scene) excerpts(server charter.ID) (all []*frame.Excerpt) {
 	for len(all) == 0 || all[len(all)-1].End != nil {
 		select {
 		case e := <-l.Events:
-			l.RunInTurn(e, func(from transport.Peer, f frame.Frame) {
+			l.Schedule(e, admission.New(l.Now), func(from transport.Peer, f frame.Frame) {
 				if x, ok := f.(*frame.Excerpt); ok {
 					if all = append(all, x); x.End != nil {
 						l.Send(from, &frame.ExcerptAsk{ID: x.ID + 1, After: x.End.Vouches[0].Point.Index})
@@ -62,9 +63,9 @@ func (s *scene) supplyOnly(server charter.ID, x frame.Excerpt) {
 		for ctx.Err() == nil {
 			select {
 			case e := <-l.Events:
-				l.RunInTurn(e, answer)
+				l.Schedule(e, admission.New(l.Now), answer)
 			case e := <-l.Urgent:
-				l.RunInTurn(e, answer)
+				l.Schedule(e, admission.New(l.Now), answer)
 			case <-ctx.Done():
 			}
 		}

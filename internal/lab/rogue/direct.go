@@ -19,7 +19,7 @@ func (o outbox) Direct(to transport.Peer, v epoch.Vouch, shown *frame.Shown) {
 	v.Answer = new(*v.Answer)
 	switch c := &o.r.conduct; {
 	case c.direct == nil && c.answer != nil:
-		o.Shed(to, v.Answer.Request)
+		o.Shed(to, v.Answer.Request, frame.NotDirectly)
 	case c.direct == nil || !c.direct(reading{v, to, shown}):
 		o.Outbox.Direct(to, v, shown)
 	}

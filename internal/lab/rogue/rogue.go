@@ -222,8 +222,8 @@ func (r *Rogue) Synced(err error) {
 // Closed implements server.Core.
 func (r *Rogue) Closed(peer transport.Peer) { r.node.Closed(peer) }
 
-// Room implements server.Core.
-func (r *Rogue) Room() int { return r.node.Room() }
+// TakesCalls implements server.Core.
+func (r *Rogue) TakesCalls() bool { return r.node.TakesCalls() }
 
 // BeginSnapshot implements server.Core.
 func (r *Rogue) BeginSnapshot() func() *server.Snapshot { return r.node.BeginSnapshot() }
