@@ -6,7 +6,7 @@
 
 **The cause.** Servers had no share of another server's main goroutine, and searching the runs of a verified log was free.
 
-**The fix.** One report may search a bounded number of runs. And a firm's servers that have had more than half of the goroutine's recent time are put off, while there is anything else to do ([turns.go](../internal/loop/turns.go)). So they add 40 ms and one frame to a batch, whatever they send. A fixed share, as clients have, would have held back an honest firm that brings most of a server's work.
+**The fix.** One report may search a bounded number of runs. And a firm's servers that have had more than half of the goroutine's recent time are put off, while there is anything else to do ([turns.go](../internal/server/admission/admission.go)). So they add 40 ms and one frame to a batch, whatever they send. A fixed share, as clients have, would have held back an honest firm that brings most of a server's work.
 
 **Tests.** `TestBugReportsSilenceAServer`, `TestFloodOfAnotherServersFramesAddsFewToABatch`; loop `TestOneFirmsServersDelayNoBatchAndTakeOnlyTimeThatIsSpareOrTheirs`. On real processes: `TestLongBugReportsOfOneServerStopAShardOfThreeOthers`.
 

@@ -63,7 +63,7 @@ func TestFirmsGetEqualSharesWhateverTheSizeOfTheirBatches(t *testing.T) {
 	var served [3]int
 	for range 100 {
 		for firm, size := range []int{1, 50, frame.MaxCalls} {
-			s.flood(charter.ID(firm), 1+2048/size, calls(size))
+			s.flood(charter.ID(firm), 2+2048/size, calls(size))
 		}
 		s.round(func(from charter.ID, f frame.Frame) { served[from] += 1 + len(callsOf(f)) })
 	}
