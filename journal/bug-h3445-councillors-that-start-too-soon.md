@@ -1,13 +1,14 @@
 # H3445: councillors that had started too soon refused a second successor
 
-> **Current.** Fixed in the procedure. Found by an independent, model-run test of the operator's tools.
+> **Current.** Fixed. Found by an independent, model-run test of the operator's tools.
 
 **How it showed.** Two firms of four adopted their disks and started. A third's disk was refused, so all proposed again, as the manual said. The two councillors then exited, and nothing served. Nothing was lost.
 
-**Cause.** A councillor's directory belongs to the first union in which it starts. The manual did not say that starting must wait for every firm's `adopt`.
+**Cause.** A councillor's directory belonged to the first union in which it started.
 
-**Fix.** The manual and `charter found` say so. A councillor that has started too soon says that the new proposal needs a new key. With new keys the same run served.
+**The first mend** was only to the manual: start once every firm has adopted, or use new keys. Passing the directory on was rejected, since a slip with two charters would erase its votes, and it could vote twice.
 
-**Not built.** A directory could pass to another union if it has decided nothing. But a slip with two charters would then erase its votes, and it could vote twice.
+**Fix.** A councillor keeps its votes in each successor whose founding enrols its key in a folder of their own. Nothing is erased, and nothing that is signed in one union counts in another.
+Its first table notes each such folder, so a lost one is not made afresh. Once it has certified an epoch in one union it refuses the others, as a server's disk does. A disk that comes later than that is salvaged.
 
-**Test.** `TestGuideStartsASuccessorOnlyOnceAllHaveAdopted` holds only the manual's words. The tester's script starts too soon on purpose, so it still fails.
+**Test.** `TestCouncillorsThatStartedInAnAbandonedSuccessorServeItsRival`, on real processes.

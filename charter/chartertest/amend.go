@@ -79,6 +79,11 @@ func Succession(c *charter.Charter, at time.Time, bases []string, origins ...str
 	for _, id := range c.Councillors() {
 		changes = append(changes, RotateKey(c, c.Member(id).Name))
 	}
+	return SuccessionWith(c, changes, at, bases, origins...)
+}
+
+// SuccessionWith is [Succession] with changes that are given.
+func SuccessionWith(c *charter.Charter, changes []charter.Change, at time.Time, bases []string, origins ...string) *charter.Amendment {
 	return signed(c, changes, &charter.Succession{Predecessor: c.Union().String(), Time: at.Format(time.RFC3339), Bases: bases, Origins: origins})
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/council/comet"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/durable"
@@ -57,36 +58,72 @@ func Init(dir string) (*keys.Public, error) {
 			return nil, fmt.Errorf("%s has no councillor's key, but holds %s: give a new councillor an empty folder", dir, name)
 		}
 	}
-	table, err := openTable(dir, slog.New(slog.DiscardHandler))
-	if err != nil {
-		return nil, err
-	}
 	key := keyfile.Generate()
-	public := key.Public().Bytes()
-	table.Set(ownerRow, public[:])
-	if err := errors.Join(disk.CommitAndSync(table), table.Close()); err != nil {
+	if err := makeTable(dir, key); err != nil {
 		return nil, err
 	}
 	return key.Public(), keyfile.Write(filepath.Join(dir, keyFile), key)
+}
+
+func makeTable(dir string, key *keys.Private) error {
+	table, err := openTable(dir, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	public := key.Public().Bytes()
+	table.Set(ownerRow, public[:])
+	return errors.Join(disk.CommitAndSync(table), table.Close())
 }
 
 func openTable(dir string, logger *slog.Logger) (disk.Disk, error) {
 	return disk.Open(filepath.Join(dir, tableFolder), disk.Options{CacheBytes: 1 << 20, FileBytes: 4 << 20, Logger: logger})
 }
 
-// openFolder returns the key and the table that Init made together. A key without its table or its log
-// is a councillor that has forgotten its votes, and might cast others in their place.
-func openFolder(dir string, logger *slog.Logger) (*keys.Private, disk.Disk, error) {
-	const remedy = "run `ledgerwatch council init` on an empty folder, and have the charter name that key (in a running union, by a rotate-key amendment)"
+// A folder is a councillor's key, and where its votes in one union are.
+type folder struct {
+	key *keys.Private
+	dir string
+	// first is the table of the data folder itself, which stays open, so that no second process runs with the key. Usually it is the union's too.
+	first, table disk.Disk
+}
+
+func (f *folder) close() error {
+	if f.table == f.first {
+		return f.first.Close()
+	}
+	return errors.Join(f.table.Close(), f.first.Close())
+}
+
+const newKeyRemedy = "run `ledgerwatch council init` on an empty folder, and have the charter name that key (in a running union, by a rotate-key amendment)"
+
+// openFolder opens a data folder for a union.
+func openFolder(dir string, c *charter.Charter, logger *slog.Logger) (*folder, error) {
 	key, err := keyfile.Read(filepath.Join(dir, keyFile))
 	if dir == "" || errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, fmt.Errorf("the folder %q has no councillor's key: %s", dir, remedy)
+		return nil, fmt.Errorf("the folder %q has no councillor's key: %s", dir, newKeyRemedy)
 	} else if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
+	first, err := openVotes(dir, key, logger)
+	if err != nil {
+		return nil, err
+	}
+	f := &folder{key: key, first: first, table: first}
+	if f.dir, err = chooseFolder(dir, first, key, c, logger); err == nil && f.dir != dir {
+		f.table, err = openVotes(f.dir, key, logger)
+	}
+	if err != nil {
+		return nil, errors.Join(err, first.Close())
+	}
+	return f, nil
+}
+
+// openVotes returns the table that was made for a key. A key without its table or its log
+// is a councillor that has forgotten its votes, and might cast others in their place.
+func openVotes(dir string, key *keys.Private, logger *slog.Logger) (disk.Disk, error) {
 	table, err := openTable(dir, logger)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	owner, err := table.Get(ownerRow)
 	public := key.Public().Bytes()
@@ -95,12 +132,12 @@ func openFolder(dir string, logger *slog.Logger) (*keys.Private, disk.Disk, erro
 		isWhole, err = keepLog(table, filepath.Join(dir, logFolder))
 	}
 	if err == nil && !isWhole {
-		err = fmt.Errorf("%s has a councillor's key but not the record of its votes, so that key must never be used again: %s", dir, remedy)
+		err = fmt.Errorf("%s has a councillor's key but not the record of its votes, so that key must never be used again: %s", dir, newKeyRemedy)
 	}
 	if err != nil {
-		return nil, nil, errors.Join(err, table.Close())
+		return nil, errors.Join(err, table.Close())
 	}
-	return key, table, nil
+	return table, nil
 }
 
 // keepLog makes the log's folder at a councillor's first start. At a later one it reports whether that is still there.

@@ -63,13 +63,14 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	p := &process{timer: tuning.StartTimer(), wall: cfg.Wall, logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), checker: charter.NewChecker(cfg.Charter)}
-	key, table, err := openFolder(cfg.Dir, p.logger)
+	data, err := openFolder(cfg.Dir, cfg.Charter, p.logger)
 	if err != nil {
 		return err
 	}
-	defer func() { err = cmp.Or(err, table.Close()) }()
+	defer func() { err = cmp.Or(err, data.close()) }()
+	key, table := data.key, data.table
 	p.log = comet.New(comet.Config{
-		Dir: filepath.Join(cfg.Dir, logFolder), Key: key, Union: cfg.Charter.Union(), Logger: p.logger,
+		Dir: filepath.Join(data.dir, logFolder), Key: key, Union: cfg.Charter.Union(), Logger: p.logger,
 		Send: p.sendMessage, Propose: p.propose, Decide: p.decide,
 	})
 	p.node, err = councillor.NewNode(councillor.Setup{Host: p, Checker: p.checker, Key: key, Disk: table, Log: p.log, Logger: p.logger})
@@ -77,7 +78,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	self := p.checker.Charter().Owner(key)
-	p.time, err = openTime(filepath.Join(cfg.Dir, timeFile), table, councillor.TimeSetup{Host: p, Checker: p.checker, Self: self.ID, Logger: p.logger})
+	p.time, err = openTime(filepath.Join(data.dir, timeFile), table, councillor.TimeSetup{Host: p, Checker: p.checker, Self: self.ID, Logger: p.logger})
 	if err != nil {
 		return err
 	}

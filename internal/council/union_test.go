@@ -26,6 +26,7 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -55,6 +56,7 @@ type union struct {
 	t       *testing.T
 	checker *charter.Checker
 	seats   []*seat
+	keys    []*keys.Private
 	servers map[charter.ID]*transport.Transport
 
 	mu       sync.Mutex
@@ -87,23 +89,32 @@ func newUnion(t *testing.T, firms, shards int) *union {
 		t: t, servers: map[charter.ID]*transport.Transport{}, changed: make(chan struct{}, 1), present: make([]uint64, shards),
 		epochs: map[[2]uint64]epoch.Epoch{}, roots: map[uint64]wire.Hash{}, polled: map[charter.ID]*frame.Decisions{},
 	}
-	c, keys := chartertest.New(firms, firms, 0, shards, func(d *charter.Draft) {
+	c, private := chartertest.New(firms, firms, 0, shards, func(d *charter.Draft) {
 		d.Rules = charter.FifthRules
 		for i := range firms {
 			d.Servers[i].Address = address(t)
 			d.Councillors[i].Address, d.Councillors[i].Key = address(t), u.newSeat()
 		}
 	})
+	u.keys = private
+	u.playServers(c)
+	return u
+}
+
+// playServers has the test speak for those of a union from now on.
+func (u *union) playServers(c *charter.Charter) {
+	for _, net := range u.servers {
+		net.Close()
+	}
 	u.checker = charter.NewChecker(c)
 	for _, id := range c.Servers() {
-		net, err := transport.Open(transport.Config{Charter: c, Amended: u.checker.Charter, Key: keys[id], Receive: u.receive})
+		net, err := transport.Open(transport.Config{Charter: c, Amended: u.checker.Charter, Key: u.keys[id], Receive: u.receive})
 		if err != nil {
-			t.Fatal(err)
+			u.t.Fatal(err)
 		}
 		u.servers[id] = net
-		t.Cleanup(func() { net.Close() })
+		u.t.Cleanup(func() { net.Close() })
 	}
-	return u
 }
 
 // newSeat makes a councillor's folder, and returns its key.
@@ -251,6 +262,7 @@ func (u *union) propose(shards int, number uint64, incarnation byte) func() {
 	var epochs []epoch.Epoch
 	for s := range charter.Shard(shards) {
 		e := epochtest.AtHome(c, s, number)
+		e.Era = epoch.First(c, s).Era
 		e.Seats[2] = epochtest.Process(e.Seats[2].Server, incarnation)
 		epochs = append(epochs, e)
 	}

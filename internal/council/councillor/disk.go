@@ -31,6 +31,17 @@ func numbered(kind byte, number uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{kind}, number)
 }
 
+// Served returns the union in which a councillor has run on a disk, or the zero hash, and whether it has certified any epoch there.
+func Served(d disk.Disk) (union wire.Hash, hasEpoch bool, err error) {
+	row, err := d.Get([]byte{unionRow})
+	copy(union[:], row)
+	badScan := d.Scan([]byte{epochRow}, []byte{epochRow + 1}, func(_, _ []byte) bool {
+		hasEpoch = true
+		return false
+	})
+	return union, hasEpoch, cmp.Or(err, badScan)
+}
+
 func (n *Node) storeAmendments(c *charter.Charter, after int) {
 	for i, certified := range c.Amendments(after) {
 		n.disk.Set(numbered(amendmentRow, uint64(after+i+1)), certified)
@@ -70,8 +81,7 @@ func (n *Node) load(key *keys.Private) error {
 	}
 	each(unionRow, func(value []byte) error {
 		if !bytes.Equal(value, union[:]) {
-			return errors.New("the data folder is that of a councillor of another union: check that it and the charter belong together; " +
-				"if it has started in a successor that was abandoned, propose again with a key from a new `council init`")
+			return errors.New("the data folder is that of a councillor of another union: check that it and the charter belong together")
 		}
 		return nil
 	})
