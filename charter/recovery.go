@@ -27,6 +27,8 @@ type Recovery struct {
 	BaseHash  wire.Hash
 	// Lease is the longest for which the old members may go on serving. It is 0 before version 4 of the rules.
 	Lease time.Duration
+	// Without are the servers whose word that they have more than the base holds nothing up.
+	Without []ID
 }
 
 // Recovery returns the recovery of a shard by the amendment of that number, or nil.
@@ -103,7 +105,7 @@ func (r *amending) recover(ch Change) (err error) {
 		err = fmt.Errorf("there is no shard %d: choose from 0 to %d", ch.Shard, r.shards-1)
 	case r.recovered[ch.Shard] != nil:
 		err = fmt.Errorf("it recovers shard %d a second time: leave one of the changes out", ch.Shard)
-	case (ch.Name != "") == (len(ch.Seats) > 0 || ch.Base != ""):
+	case (ch.Name != "") == (len(ch.Seats) > 0 || ch.Base != ""), ch.Name != "" && len(ch.Without) > 0:
 		err = errors.New("name one survivor, or else three servers and a base")
 	case ch.Name != "":
 		rec.Survivor, err = r.survivor(ch.Name)
@@ -141,6 +143,16 @@ func (r *amending) reseat(rec *Recovery, ch Change) (err error) {
 			return fmt.Errorf("it seats two servers of firm %s: name servers of three firms", r.FirmName(r.Member(id).Firm))
 		}
 		rec.Seats[seat] = id
+	}
+	for _, name := range ch.Without {
+		id, err := r.serverCalled(name)
+		if err != nil {
+			return err
+		}
+		if r.rules < FifthRules || slices.Contains(rec.Seats[:], id) {
+			return fmt.Errorf("it cannot go on without %s: that needs version %d of the rules, and a server that it does not seat", name, FifthRules)
+		}
+		rec.Without = append(rec.Without, id)
 	}
 	rec.BaseIndex, rec.BaseHash, err = ParseBase(ch.Base)
 	return err

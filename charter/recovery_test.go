@@ -3,6 +3,7 @@ package charter_test
 import (
 	"bytes"
 	"errors"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -42,7 +43,7 @@ func TestEachRecoveryIsFoundByItsEra(t *testing.T) {
 		{Era: 2, Shard: 2, Epoch: 3, Time: atNoon, Survivor: 2},
 		{Era: 4, Shard: 1, Epoch: 1, Time: atNoon, Seats: [3]charter.ID{4, 2, 3}, BaseIndex: 90, BaseHash: wire.Hash{9}},
 	} {
-		if got := c.Recovery(want.Shard, want.Era); got == nil || *got != want {
+		if got := c.Recovery(want.Shard, want.Era); got == nil || !reflect.DeepEqual(*got, want) {
 			t.Errorf("got %+v, want %+v", got, want)
 		}
 	}
@@ -51,6 +52,24 @@ func TestEachRecoveryIsFoundByItsEra(t *testing.T) {
 	}
 	if c.NewestRecovery(0) != nil || c.Recovery(1, 3) != nil || c.Recovery(2, 4) != nil || c.Recovery(1, 5) != nil || c.Recovery(1, 0) != nil {
 		t.Error("found a recovery that nobody signed")
+	}
+}
+
+func TestARestoreGoesOnWithoutOnlyServersThatItDoesNotSeat(t *testing.T) {
+	c, _ := chartertest.New(5, 5, 0, 4, func(d *charter.Draft) { d.Rules = charter.FifthRules })
+	without := func(ch change, names string) change {
+		ch.Without = strings.Fields(names)
+		return ch
+	}
+	restore := reseat(1, "s1 s2 s3", "empty")
+	amended, err := charter.Parse(chartertest.Amended(c, without(restore, "s5 s4")).File())
+	if err != nil || !slices.Equal(amended.NewestRecovery(1).Without, []charter.ID{5, 4}) || amended.Hash() == chartertest.Amended(c, restore).Hash() {
+		t.Fatal("the servers are not a signed part of the recovery:", err)
+	}
+	for _, bad := range []change{without(restore, "s2"), without(restore, "nobody"), without(survive(1, 1, "s1"), "s4")} {
+		if _, err := c.Preview(&charter.Amendment{Number: 1, Changes: []change{bad}}); err == nil {
+			t.Errorf("%+v is taken", bad)
+		}
 	}
 }
 
@@ -92,7 +111,7 @@ func TestASuccessorKeepsItsMembersAndHasANewIdentity(t *testing.T) {
 	}
 	for s := range charter.Shard(c.Shards()) {
 		want := charter.Recovery{Era: 2, Shard: s, Time: atNoon, Seats: c.Home(s), BaseIndex: 90, BaseHash: wire.Hash{9}}
-		if got := c.NewestRecovery(s); *got != want {
+		if got := c.NewestRecovery(s); !reflect.DeepEqual(*got, want) {
 			t.Errorf("got %+v, want %+v", got, want)
 		}
 	}

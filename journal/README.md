@@ -102,6 +102,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [leases.md](leases.md): why members hold a lease from five councillors of eight, and what a `recover` with a base waits for.
 - [no-state-frames-a-server.md](no-state-frames-a-server.md): four invariants in place of a list of false states, and the test that fails without each (A1542).
 - [salvage.md](salvage.md): a late disk's writes go into a file, and why the copy still waits for others to hold the shard (L3323, H462).
+- [one-recovery.md](one-recovery.md): a model of fencing a shard before a final decision, why that was not built, and what was taken from it.
 - [one-rule-for-disks.md](one-rule-for-disks.md): why the servers that a `recover` names ask every server, and judge by the commands' rule.
 - [amending-through-the-council.md](amending-through-the-council.md): a signed amendment stays pending until `charter publish` has it certified.
 - [replacing-every-member.md](replacing-every-member.md): every server and councillor is replaced under payments, a watch and exports, also on narrow links.
@@ -202,7 +203,7 @@ The manual lists [those that are open](../docs/known-issues.md).
 - [bug-l2411-described-leader-is-trimmed.md](bug-l2411-described-leader-is-trimmed.md): `adopt` dropped writes from a leader's disk that was described, but left out.
 - [bug-l2210-cut-log-taken-for-torn.md](bug-l2210-cut-log-taken-for-torn.md): a log that had lost many synced writes was taken for one torn batch.
 - [bug-l2254-a-refused-discard.md](bug-l2254-a-refused-discard.md): a refused `discard` left a backup unusable.
-- [bug-l61-a-receipt-without-records.md](bug-l61-a-receipt-without-records.md): a rogue that shows a receipt without its records stalls a restore until a second `recover`.
+- [bug-l61-a-receipt-without-records.md](bug-l61-a-receipt-without-records.md): a rogue that shows a receipt without its records is passed over, if the firms sign that.
 - [bug-l1521-given-up-writes-return.md](bug-l1521-given-up-writes-return.md): restoring a backup from before a lossy `recover` brings given-up writes back.
 - [bug-l1522-rests-of-old-copies.md](bug-l1522-rests-of-old-copies.md): what was left of old and unchecked copies.
 - [bug-l48-a-resumed-machine.md](bug-l48-a-resumed-machine.md): a machine resumed from a snapshot, cut off with a rogue, gives stale reads.
@@ -674,7 +675,7 @@ The manual lists [those that are open](../docs/known-issues.md).
 - [bug-w3500-a-cause-that-was-not-described.md](bug-w3500-a-cause-that-was-not-described.md): the API's description lacked the cause `frozen`.
 - [bug-a3501-two-colluders-false-listing.md](bug-a3501-two-colluders-false-listing.md): nobody shows the third member a listing that the other two have falsified. Open.
 - [bug-h3442-status-is-silent-about-full-disks.md](bug-h3442-status-is-silent-about-full-disks.md): `status` gave no warning while no server could take a seat.
-- [bug-h3445-councillors-that-start-too-soon.md](bug-h3445-councillors-that-start-too-soon.md): the manual let a firm start a successor that might yet be proposed again.
+- [bug-h3445-councillors-that-start-too-soon.md](bug-h3445-councillors-that-start-too-soon.md): a councillor keeps its votes in each rival successor apart.
 - [bug-a3502-a-fetched-version-displaces-one-that-was-run.md](bug-a3502-a-fetched-version-displaces-one-that-was-run.md): one more invented state convicted the server that filled from it.
 - [bug-h3447-a-restore-outlasts-its-hour.md](bug-h3447-a-restore-outlasts-its-hour.md): the manual and `torn` took a restore to lapse a lease too soon.
 - [bug-h3448-go-programs-at-the-switch.md](bug-h3448-go-programs-at-the-switch.md): no upgrade step said to rebuild Go programs.

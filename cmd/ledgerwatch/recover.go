@@ -20,8 +20,9 @@ import (
 // recovering returns a change for each argument of `recover`, and then for each server that it evicts.
 func recovering(c *charter.Charter, args, evicted []string) (changes []charter.Change, err error) {
 	for _, arg := range args {
-		parts := strings.Split(arg, "/")
-		malformed := cli.UsageError(fmt.Sprintf("%q is neither SHARD/EPOCH/SURVIVOR nor SHARD/EPOCH/SERVER,SERVER,SERVER/BASE: `ledgerwatch charter disks` prints these", arg))
+		rest, without, isWithout := strings.Cut(arg, "/without:")
+		parts := strings.Split(rest, "/")
+		malformed := cli.UsageError(fmt.Sprintf("%q is neither SHARD/EPOCH/SURVIVOR nor SHARD/EPOCH/SERVER,SERVER,SERVER/BASE[/without:SERVERS]: `ledgerwatch charter disks` prints these", arg))
 		if len(parts) != 3 && len(parts) != 4 {
 			return nil, malformed
 		}
@@ -33,6 +34,9 @@ func recovering(c *charter.Charter, args, evicted []string) (changes []charter.C
 		ch := charter.Change{Kind: charter.Recover, Shard: shard, Epoch: number, Term: eraTime(), Name: parts[2]}
 		if len(parts) == 4 {
 			ch.Name, ch.Seats, ch.Base = "", strings.Split(parts[2], ","), parts[3]
+		}
+		if isWithout {
+			ch.Without = strings.Split(without, ",")
 		}
 		changes = append(changes, ch)
 	}
@@ -97,14 +101,18 @@ func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
 	}
 	advice := status.Advise(c, gone...)
 	r := struct {
-		Disks     []rankedDisk    `json:"disks"`
-		Amendment string          `json:"needed_amendment"`
-		Later     []string        `json:"later_amendments,omitempty"`
-		Revived   []charter.Shard `json:"revived,omitempty"`
-		Awaited   []string        `json:"awaited,omitempty"`
+		Disks      []rankedDisk    `json:"disks"`
+		Amendment  string          `json:"needed_amendment"`
+		Later      []string        `json:"later_amendments,omitempty"`
+		Revived    []charter.Shard `json:"revived,omitempty"`
+		Awaited    []string        `json:"awaited,omitempty"`
+		PassedOver []string        `json:"passed_over,omitempty"`
 	}{Disks: []rankedDisk{}, Amendment: advice.Amendment, Later: advice.Later, Revived: advice.Revived}
 	for _, id := range advice.Awaited {
 		r.Awaited = append(r.Awaited, c.Called(id))
+	}
+	for _, id := range advice.PassedOver {
+		r.PassedOver = append(r.PassedOver, c.Called(id))
 	}
 	rows := []string{"SHARD\tEPOCH\tSERVER\tSTATE\tERA\tRECORDS AS OF\tLEDGER GOES FURTHER"}
 	waits := ""
@@ -130,7 +138,7 @@ func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
 	case r.Amendment == "":
 		return cli.Report(v.cmd, r, cli.Table(rows)+"\n"+waits+"No amendment is called for. Do as `ledgerwatch status` says, see that these servers reach each other, or name with --gone the servers that will never return.\n")
 	}
-	text := cli.Table(rows) + "\n" + waits + describeRevived(r.Revived) + describeNeeded(v.path, r.Amendment)
+	text := cli.Table(rows) + "\n" + waits + describeRevived(r.Revived) + describePassedOver(r.PassedOver) + describeNeeded(v.path, r.Amendment)
 	for _, amendment := range r.Later {
 		text += fmt.Sprintf("And once that is published, this:\n  ledgerwatch charter amend %s %s\n", v.path, amendment)
 	}
@@ -142,6 +150,14 @@ func describeRevived(shards []charter.Shard) string {
 		return ""
 	}
 	return fmt.Sprintf("In shards %s WRITES MAY RETURN that the firms have given up before. Check whatever was done to make up for those.\n", gateway.ListShards(shards))
+}
+
+func describePassedOver(servers []string) string {
+	if servers == nil {
+		return ""
+	}
+	return fmt.Sprintf("These servers say that they have more, and ARE PASSED OVER, as they supply nobody or are named as gone. If they are honest, their later writes "+
+		"go into salvage files, so first see that the others reach them: %s\n", strings.Join(servers, ","))
 }
 
 func describeNeeded(path, amendment string) string {

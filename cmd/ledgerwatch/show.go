@@ -175,6 +175,9 @@ func describeRecovery(ch charter.Change) string {
 	if ch.Name != "" {
 		return text + fmt.Sprintf("    It goes on from the copy at %s. If that was evicted, it is draining again. WRITES THAT THIS COPY LACKS ARE LOST.\n", ch.Name)
 	}
+	if len(ch.Without) > 0 {
+		text += fmt.Sprintf("    It does not wait for %s, WHATEVER THOSE HAVE.\n", strings.Join(ch.Without, ", "))
+	}
 	return text + fmt.Sprintf("    It goes on at %s, from the base %s. ALL LATER WRITES ARE LOST.\n", strings.Join(ch.Seats, ", "), ch.Base)
 }
 

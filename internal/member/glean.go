@@ -113,6 +113,7 @@ func (f *filler) gleaned(succeeded bool) {
 		f.misses, f.notBefore, f.supplier, f.encores = 0, 0, g.from, turnLength
 		return
 	}
+	f.noteNoNews(g.from)
 	if stamps := slices.Compact(g.stamps); len(stamps) == 1 && stamps[0] != 0 && m.standing.lacksRecords() {
 		g.exhausted[g.from] = stamps[0]
 	}

@@ -50,6 +50,7 @@ type Disk struct {
 	isFilling, atEraBase, givesEraBase bool
 	stamp                              uint64
 	exhausted                          map[charter.ID]uint64
+	askedInVain                        []charter.ID
 }
 
 // A Survey is what is left of a shard in its newest epoch, by the word of the servers that answer.
@@ -100,7 +101,7 @@ func (v *Survey) open(c *charter.Checker, a Account) Disk {
 	seat, isMember := a.Seat, slices.Contains(v.Members[:], a.Server)
 	d := Disk{
 		Server: a.Server, State: seat.State, Full: seat.Full, Unshown: seat.HasReceipt, End: seat.End, HasEntries: seat.HasEntries, Awaits: seat.Awaits,
-		final: seat.Final, stamp: seat.Stamp, exhausted: seat.Exhausted, isFilling: seat.Filling,
+		final: seat.Final, stamp: seat.Stamp, exhausted: seat.Exhausted, askedInVain: seat.AskedInVain, isFilling: seat.Filling,
 	}
 	if shard, rank, err := OpenRank(c, seat.Receipt); err == nil && shard == v.Shard {
 		d.Receipt, d.Epoch, d.Unshown = rank, EpochOf(seat.Receipt).Epoch, false

@@ -17,6 +17,8 @@ type Advice struct {
 	Later []string
 	// Revived are its shards in which writes return that an earlier `recover` has given up. No disk has the others without those.
 	Revived []charter.Shard
+	// PassedOver are the servers that say that they have more than it keeps. They supply nobody, or are named as gone.
+	PassedOver []charter.ID
 	// Awaited are the servers that must answer, or be named as gone, before some other shard can be recovered.
 	Awaited []charter.ID
 }
@@ -45,6 +47,10 @@ func (s *Status) Advise(c *charter.Charter, gone ...charter.ID) (a Advice) {
 		a.Awaited = append(a.Awaited, without(awaited, a.Awaited)...)
 		if arg == "" {
 			continue
+		}
+		if passed := p.passedOver(p.best().Base.Point); p.survivor() == 0 && passed != nil {
+			arg += "/without:" + strings.Join(called(c, passed), ",")
+			a.PassedOver = append(a.PassedOver, without(passed, a.PassedOver)...)
 		}
 		if room < len(arg)+bytesBesideArgument {
 			parts, room = append(parts, []string{"recover"}), roomToRecover

@@ -78,12 +78,15 @@ func (v *survey) firms(servers []charter.ID) int {
 	return len(firms)
 }
 
-func (v *survey) names(members []charter.ID) string {
-	var names []string
+func called(c *charter.Charter, members []charter.ID) (names []string) {
 	for _, id := range members {
-		names = append(names, v.charter.Called(id))
+		names = append(names, c.Called(id))
 	}
-	return strings.Join(names, ", ")
+	return names
+}
+
+func (v *survey) names(members []charter.ID) string {
+	return strings.Join(called(v.charter, members), ", ")
 }
 
 func (v *survey) describe(h *shard, members [charter.Seats]charter.ID) ShardStatus {

@@ -1,12 +1,14 @@
 package session
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/ranking"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // A Disk is what one server that answers has of a shard that does not serve.
@@ -90,17 +92,41 @@ type rescue struct {
 	charter *charter.Charter
 	status  *Status
 	gone    []charter.ID
+	// undelivered are the servers that answer, and whose disks are left out all the same.
+	undelivered []charter.ID
 }
 
 func (s *Status) rescue(c *charter.Charter, h ShardStatus, gone []charter.ID) *rescue {
 	p := &rescue{ShardStatus: h, charter: c, status: s, gone: gone}
-	left := h.left().Without(p.isGone)
+	p.undelivered = h.left().Without(p.isGone).Undelivered(c)
+	if r := cmp.Or(p.restore(), p.heldBack()); r != nil { // the firms have decided that already
+		p.undelivered = append(p.undelivered, r.Without...)
+	}
+	left := h.left().Without(p.isLeftOut)
 	p.Disks, p.unknown = left.Disks, left.Unknown
 	return p
 }
 
 func (p *rescue) isGone(id charter.ID) bool {
 	return slices.Contains(p.gone, id) || p.charter.Member(id).Standing == charter.Evicted
+}
+
+func (p *rescue) isLeftOut(id charter.ID) bool {
+	return p.isGone(id) || slices.Contains(p.undelivered, id)
+}
+
+// passedOver returns the servers that are left out, and for which those that a `recover` names would otherwise wait.
+func (p *rescue) passedOver(base reference.Point) (ids []charter.ID) {
+	for _, o := range p.status.Shards[p.Shard].left().Objections(p.charter, base) {
+		ids = append(ids, o.Server)
+	}
+	for _, d := range p.Disks { // a rogue may tell only servers that it has more
+		ids = append(ids, slices.DeleteFunc(slices.Clone(d.Awaits), func(id charter.ID) bool { return !p.status.answers(id) })...)
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id charter.ID) bool {
+		return !p.isLeftOut(id) || p.charter.Member(id).Standing == charter.Evicted || p.charter.AwaitsUpgrade()
+	})
 }
 
 func (h *ShardStatus) hasFullSurvivor() bool {
@@ -117,7 +143,7 @@ func (p *rescue) awaitsDiscarding() bool {
 // isNeeded reports whether the epoch cannot end otherwise, and all that is left of the shard is known.
 func (p *rescue) isNeeded() bool {
 	for _, id := range p.Members {
-		if !p.isGone(id) && !p.hasDiskOf(id) {
+		if !p.isLeftOut(id) && !p.hasDiskOf(id) {
 			return false
 		}
 	}
@@ -204,7 +230,7 @@ func (p *rescue) withoutDisks(servers []charter.ID, test func(Disk) bool) []char
 func (p *rescue) ofThreeFirms(order []charter.ID) (chosen []charter.ID) {
 	best, firms := p.best(), map[charter.Firm]bool{}
 	for _, id := range order {
-		if len(chosen) == charter.Seats || !p.status.answers(id) || p.isGone(id) || slices.Contains(p.Frozen, id) && id != best.Server {
+		if len(chosen) == charter.Seats || !p.status.answers(id) || p.isLeftOut(id) || slices.Contains(p.Frozen, id) && id != best.Server {
 			continue
 		}
 		if firm := p.charter.Member(id).Firm; !firms[firm] {

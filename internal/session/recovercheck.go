@@ -33,6 +33,8 @@ func (p *rescue) check(next *charter.Charter, r *charter.Recovery) error {
 	switch {
 	case r.Epoch > p.Epoch: // it would lie in wait, for disks of which nothing is known yet
 		return fmt.Errorf("the `recover` ends epoch %d of shard %d, whose newest known epoch is %d", r.Epoch, p.Shard, p.Epoch)
+	case slices.ContainsFunc(r.Without, func(id charter.ID) bool { return !p.isLeftOut(id) }):
+		return fmt.Errorf("the `recover` of shard %d goes on without a server that may yet supply what it has", p.Shard)
 	case r.Survivor == 0:
 		return cmp.Or(p.checkBase(next, reference.Point{Index: r.BaseIndex, Hash: r.BaseHash}), p.checkFirst(next, r))
 	case slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.Server == r.Survivor && p.left().IsBehind(d) }):
@@ -51,7 +53,7 @@ func (p *rescue) checkBase(next *charter.Charter, base reference.Point) error {
 	}
 	for _, id := range p.Members {
 		isEvicted := next.Member(id).Standing == charter.Evicted || next.DefersEviction(id)
-		isGone := !isHere(id) || isEvicted && !p.status.answers(id)
+		isGone := !isHere(id) || slices.Contains(p.undelivered, id) || isEvicted && !p.status.answers(id)
 		if !isGone && !p.hasDiskOf(id) {
 			return fmt.Errorf("%s is a member of shard %d, and is not known to have lost its disk", next.Called(id), p.Shard)
 		}
@@ -80,10 +82,13 @@ func (p *rescue) checkFirst(next *charter.Charter, r *charter.Recovery) error {
 	return nil
 }
 
-// isUnderWay reports whether a `recover` in force names the best base, and three servers that answer. To sign it again would gain nothing.
+// isUnderWay reports whether a `recover` in force names the best base, and three servers that answer, and waits for none that is left out. To sign it again would gain nothing.
 func (p *rescue) isUnderWay() bool {
 	r := p.awaitedRestore()
-	return r != nil && !slices.ContainsFunc(r.Seats[:], func(id charter.ID) bool { return p.isGone(id) || !p.status.answers(id) })
+	if r == nil || slices.ContainsFunc(r.Seats[:], func(id charter.ID) bool { return p.isLeftOut(id) || !p.status.answers(id) }) {
+		return false
+	}
+	return len(without(p.passedOver(p.best().Base.Point), r.Without)) == 0
 }
 
 // restore returns the `recover` with a base that servers would act on, by their clocks, or nil.
@@ -138,7 +143,7 @@ func (s *Status) explainRestores(c *charter.Charter) {
 		}
 		p := s.rescue(c, *h, nil)
 		if r := cmp.Or(p.restore(), p.heldBack()); r != nil && p.holdingUp(r) != 0 {
-			h.Reason = fmt.Sprintf("amendment %d waits, since %s says that it has survived: sign any newer `recover` that `ledgerwatch charter disks` prints, and evict it only to give its writes up. Otherwise %s", r.Era, c.Called(p.holdingUp(r)), h.Reason)
+			h.Reason = fmt.Sprintf("amendment %d waits, since %s says that it has survived: sign any newer `recover` that `ledgerwatch charter disks` prints, and name it with --gone or evict it only to give its writes up. Otherwise %s", r.Era, c.Called(p.holdingUp(r)), h.Reason)
 			continue
 		}
 		r := p.awaitedRestore()

@@ -120,6 +120,21 @@ func TestNoEraBeginsEmptyBesideADrainedServersBackup(t *testing.T) {
 
 // The rogue has no disk of the shard. It tells the named servers whatever would keep them waiting.
 func TestNoRogueHoldsARestoreUpOnceItIsEvicted(t *testing.T) {
+	holdRestoreUp(t, func(s *scene) { s.amend(evict(y)) })
+}
+
+// L61.
+func TestNoRogueHoldsARestoreUpOnceItIsNamedAsGone(t *testing.T) {
+	holdRestoreUp(t, func(s *scene) {
+		changes := s.advice(y)
+		if err := s.checkRecovery(changes, y); err != nil || len(changes) != 1 {
+			s.Fatalf("the advice is %v, and gives %v", changes, err)
+		}
+		s.amend(changes...)
+	})
+}
+
+func holdRestoreUp(t *testing.T, remedy func(*scene)) {
 	t.Parallel()
 	lie := func(change func(frame.Status) frame.Frame) func(*scene, frame.SeatStatus) {
 		return func(s *scene, _ frame.SeatStatus) {
@@ -146,7 +161,7 @@ func TestNoRogueHoldsARestoreUpOnceItIsEvicted(t *testing.T) {
 				if reason := s.status().Shards[0].Reason; !strings.Contains(reason, "waits, since "+union.Called(y)) {
 					s.Fatalf("status says only %q", reason)
 				}
-				s.amend(evict(y))
+				remedy(s)
 				s.await("the era has begun", 5*second, func() bool { return s.Epoch().Era > 0 })
 				s.expect(bob, "k", "old")
 			})

@@ -74,12 +74,15 @@ func TestAFalseAccountOfADiskTakesNoSeatFromASurvivor(t *testing.T) {
 	})
 }
 
-// Nobody survives. The rogue shows a true receipt that is newer than any backup, and has no records.
+// Nobody survives. The rogue shows a true receipt that is newer than any backup, and has no records. Too few home servers ask it for them to find that out.
 func TestAFalseAccountOfADiskCostsARestoreOnlyASecondAmendment(t *testing.T) {
 	play(t, sim.Setting{Rogue: y}, func(s *scene) {
 		seen := s.loseAllButAnOlderBackup()
+		s.Cut(ids{y}, ids{a, c})
 		s.boast(y, func() frame.SeatStatus { return seen })
-		s.amend(s.advice()...)
+		changes := s.advice()
+		s.Heal()
+		s.amend(changes...)
 		s.expectNoAnswer(bob, "k")
 		s.recoverAsAdvised(y)
 		s.expect(bob, "k", "old")

@@ -241,6 +241,9 @@ func (s *scene) changesOf(advice string) (changes []charter.Change) {
 		if len(parts) > 3 {
 			change.Name, change.Seats, change.Base = "", strings.Split(parts[2], ","), parts[3]
 		}
+		if _, without, ok := strings.Cut(arg, "/without:"); ok {
+			change.Without = strings.Split(without, ",")
+		}
 		changes = append(changes, change)
 	}
 	for _, name := range strings.Fields(strings.ReplaceAll(evicted, ",", " ")) {
