@@ -81,7 +81,7 @@ func (w *ageWatch) tick(m *Member) {
 	if m.isFull() && m.copy.Records() != nil && m.srv.Latest() != 0 {
 		age, pace = m.copy.Records().Age(), m.copy.Records().Pace()
 	}
-	if age != w.age || pace != w.pace || now-w.again > ageWatchEvery { // or it has been paused
+	if age != w.age || pace != w.pace || now-w.again > ageWatchEvery+SleepBeats*beatEvery { // or it has been paused
 		w.age, w.pace, w.since = age, pace, now
 	}
 	w.again = now + ageWatchEvery

@@ -26,10 +26,11 @@ func (s *standing) choose(v *policy.View, now time.Duration) {
 	s.wishes = slices.DeleteFunc(s.wishes, func(w wish) bool { return now-w.at > m.srv.Peers.Timeout() })
 
 	// A block costs the council the same for one epoch as for hundreds. So shards that work move only on a beat, together.
+	s.awaitsBeat = false
 	if beat := Beat(m.srv.Wall()); choice != policy.Change {
 		s.stayedOn = beat
 	} else if !v.Broken() && beat == s.stayedOn && !s.consents {
-		choice = policy.Stay
+		choice, s.awaitsBeat = policy.Stay, true
 	}
 
 	isWished := false

@@ -275,7 +275,10 @@ func (s *Session) Changes(c Cursor, timeout time.Duration, done func(*Batch, err
 			m.begin(reference.Query{Spans: spans, After: c.After, Through: revision, Changes: true}, func() { end(m.batch()) })
 		}
 		if next := nextOnGrid(c.After, watchStep); !c.IsQuiet || settled >= next {
-			through(max(next, settled-settled%uint64(watchStep)))
+			if settled < next+2*uint64(quietStep) { // a watcher that is further behind has nobody to share with
+				settled -= settled % uint64(watchStep)
+			}
+			through(max(next, settled))
 			return nil
 		}
 		second := nextOnGrid(c.After, quietStep)

@@ -103,7 +103,7 @@ func (s *Store) EndBatch() {
 // Maintain takes a bounded step of freeing garbage, of tracing fetched versions, and of finding runs of deleted keys. Call it each 50 ms.
 func (s *Store) Maintain(now reference.Time) {
 	budget := stepCost
-	for range s.copies {
+	for range min(len(s.copies), max(256, len(s.copies)/20)) { // thousands of idle copies each get a turn a second
 		if budget <= 0 || s.err != nil {
 			return
 		}
