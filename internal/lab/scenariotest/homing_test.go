@@ -71,6 +71,7 @@ func TestAServerTakesNoSeatWhileItIsBusyCatchingUp(t *testing.T) {
 	play(t, sim.Setting{Shards: 14}, func(s *scene) {
 		s.await("it leads two shards", 10*second, func() bool { return len(s.Node(a).Status().Serving) == 2 })
 		s.Kill(a)
+		s.put(alice, (&wideScene{scene: s}).key(0, 0), "missed")
 		s.Wait(5 * second)
 		isBehind := true
 		s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame { // shard 0 is sent MiB after MiB, and gets no further
