@@ -139,7 +139,7 @@ var plants = []plant{
 		"if kept := m.copy.Final(); own < m.copy.Head().Index && m.copy.Head().Index < point.Index { kept.Point = m.copy.Head(); m.copy.Settle(kept); own = kept.Index }")),
 	without("delete-all-full", 1, always(filler, "«m.standing.areAllWhole()»")),
 	aimed("delete-later", "TestAStandInKeepsItsLedgerUntilAnOldCopyHasReachedTheBase",
-		edit{filler, "type filler struct {«»", "wereWhole bool", ""}, before(filler, "f.tidyAt = now + tickEvery",
+		edit{filler, "type filler struct {«»", "wereWhole bool", ""}, before(filler, "f.tidyAt = now + beatEvery",
 			"if f.wereWhole = f.wereWhole || m.standing.areAllWhole(); f.wereWhole && m.state == Outside && !m.IsHome() { m.copy.Delete() }")),
 
 	// Proofs.
@@ -175,7 +175,7 @@ var plants = []plant{
 		always(filler, "«point == m.epoch.Base»"), never(filler, "«final.Epoch.Era != m.epoch.Era»"),
 		never("internal/member/ledger.go", "«m.state == Frozen» && w.Need"), noRefill),
 	aimed("full-truncates", "TestAnAbsentMemberAndItsStandInHaveEveryWriteBetweenThem",
-		before(filler, "f.tidyAt = now + tickEvery", "m.copy.Truncate(reference.TimeOf(m.srv.Wall().Add(-limits.Retention)))"),
+		before(filler, "f.tidyAt = now + beatEvery", "m.copy.Truncate(reference.TimeOf(m.srv.Wall().Add(-limits.Retention)))"),
 		before("internal/store/roots.go", "limit := min(c.stored.Index,", "if c.stored.Index == 0 && c.final.Index > c.top().after.Index { c.top().after = c.final.Point; c.touch() }")),
 
 	// The union's time.
