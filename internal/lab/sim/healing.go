@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/member"
 	"quayside.example/ledgerwatch/internal/server"
@@ -172,8 +173,24 @@ func (w *world) end() {
 // isAway reports whether anything is amiss: that the shard does not serve, or not with its three home servers, all full, under their leader.
 func (l *ledger) isAway() bool {
 	home, e := l.w.charter.Home(l.shard), l.present
-	isServing := l.end() != e.Base && l.w.now-l.movedAt < 2*time.Second
+	isServing := l.end() != e.Base && (l.w.now-l.movedAt < 2*time.Second || l.isAsleep())
 	return !isServing || e.Leader() != home[0] || !e.Seats.Has(home[1]) || !e.Seats.Has(home[2]) || l.isShort() || (l.w.Upkeep || l.w.Keeping) && l.isFilling()
+}
+
+// isAsleep reports whether the shard has had its pulse, its leader says that it serves, and no member has anything else to say.
+func (l *ledger) isAsleep() bool {
+	for seat, id := range l.present.Seats.Servers() {
+		running := l.w.machines[id].running
+		if len(running) == 0 {
+			return false
+		}
+		status := running[0].node().Status()
+		isStalled := slices.ContainsFunc(status.Seats, func(s frame.SeatStatus) bool { return s.Shard == l.shard && s.Stalled > 0 })
+		if status.Starting || isStalled || seat == 0 && !slices.Contains(status.Serving, l.shard) {
+			return false
+		}
+	}
+	return l.w.now-l.movedAt < 65*time.Second
 }
 
 // String says where the shard is, and what each server says and holds of it.
