@@ -1,6 +1,8 @@
 package member
 
 import (
+	"bytes"
+
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -64,4 +66,34 @@ func (l *leader) isClockAwaited() bool {
 	}
 	records := l.m.copy.Records()
 	return records != nil && l.wanted > uint64(records.Clock()) && l.wanted <= uint64(l.entryTime())
+}
+
+// A change is a write to a key.
+type change struct {
+	key      []byte
+	revision uint64
+}
+
+// noteChanges keeps those of an entry that ends a segment, as the first after a sleep does. They leave the copy's memory at once.
+func (l *leader) noteChanges(o *reference.Outcome) {
+	if !o.IsCheckpoint() {
+		return
+	}
+	l.checkpointed = nil
+	for i := range o.Changes {
+		l.checkpointed = append(l.checkpointed, change{bytes.Clone(o.Changes[i].Key), o.Changes[i].Record.Revision})
+	}
+}
+
+// FirstChange returns the revision of a recent change that a query would pick, or 0. That need not be final. Only a leader says.
+func (m *Member) FirstChange(q *reference.Query) uint64 {
+	if m.leader == nil {
+		return 0
+	}
+	for _, c := range m.leader.checkpointed {
+		if q.After < c.revision && c.revision <= q.Through && q.Spans.Has(c.key) {
+			return c.revision
+		}
+	}
+	return m.copy.FirstChange(q)
 }

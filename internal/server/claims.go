@@ -196,8 +196,8 @@ func (r *readers) decline(a *claimsAsk, p *frame.Part, clock reference.Time) fra
 	case settled >= q.Through:
 	case aheadOf(clock, q.Through) > farthestAhead:
 		d.Why = frame.Future
-	case a.Quiet && m.Epoch().Leader() == r.n.shared.Self.Server:
-		if d.Revision = c.FirstChange(q); d.Revision != 0 {
+	case a.Quiet:
+		if d.Revision = m.FirstChange(q); d.Revision != 0 {
 			d.Why = frame.Stirred
 		}
 	}
