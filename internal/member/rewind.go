@@ -25,7 +25,7 @@ func (m *Member) rewound() (last store.Final) {
 	if m.state != Frozen || m.copy.Diverged() || base.Index == 0 || m.copy.HeldIndex() < base.Index || !m.copy.Has(base) {
 		return last
 	}
-	from := max(m.copy.Floor().Index, base.Index-min(base.Index, MaxTrail), 1)
+	from := max(heldFloor(m.copy), base.Index-min(base.Index, MaxTrail), 1)
 	for f, ok := m.copy.FinalAfter(from - 1); ok && f.Index <= base.Index; f, ok = m.copy.FinalAfter(f.Index) {
 		if m.copy.Nodes(f.Checkpoint) != nil {
 			last = f
@@ -34,9 +34,17 @@ func (m *Member) rewound() (last store.Final) {
 	return last
 }
 
+// heldFloor returns the index after which the ledger leads to the copy's records. A copy that has heard of a later era's receipts has a gap above those.
+func heldFloor(c *store.Copy) uint64 {
+	for after := range c.Stretches {
+		return after.Index
+	}
+	return c.Floor().Index
+}
+
 // rewindsTo returns the index of the first receipt that could be that one, or 0.
 func rewindsTo(c *store.Copy) uint64 {
-	for f, ok := c.FinalAfter(max(c.Floor().Index, 1) - 1); ok && f.Index <= c.HeldIndex(); f, ok = c.FinalAfter(f.Index) {
+	for f, ok := c.FinalAfter(max(heldFloor(c), 1) - 1); ok && f.Index <= c.HeldIndex(); f, ok = c.FinalAfter(f.Index) {
 		if c.Nodes(f.Checkpoint) != nil {
 			return f.Index
 		}
