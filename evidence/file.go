@@ -86,6 +86,7 @@ func (*LateVouch) tag() byte       { return 'V' }
 func (*Retreat) tag() byte         { return 'T' }
 func (*TxnReceipt) tag() byte      { return 'X' }
 func (*History) tag() byte         { return 'H' }
+func (*ArchivedHistory) tag() byte { return 'Y' }
 func (*Challenge) tag() byte       { return 'C' }
 func (*Answer) tag() byte          { return 'A' }
 func (*Loss) tag() byte            { return 'L' }
@@ -143,6 +144,7 @@ var itemTypes = []func() Item{
 	func() Item { return new(TxnReceipt) },
 	func() Item { return &Receipt{Direct: true} },
 	func() Item { return new(History) },
+	func() Item { return new(ArchivedHistory) },
 	func() Item { return new(LedgerFork) },
 	func() Item { return new(SealFork) },
 	func() Item { return new(ClaimFork) },

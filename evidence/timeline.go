@@ -23,6 +23,8 @@ type Timeline struct {
 	Writes   []SignedWrite         `json:"versions"` // oldest first
 	// Earlier is the revision of the newest version that the pages lack, or 0 if they begin with the key's first.
 	Earlier uint64 `json:"earlier_revision,string"`
+	// IsArchived says that nobody has read the key: the history is as of its newest version, and has no Reader.
+	IsArchived bool `json:"archived,omitempty"`
 }
 
 // A SignedWrite is a version as people read it.
@@ -86,8 +88,13 @@ func (j judge) history(first *History, later [][]byte) (*Verdict, error) {
 		Key: p.Request.Key, Shard: p.Epoch.Shard, AsOf: uint64(result.Clock), Reader: j.name(p.Request.Client), ReadAt: result.Clock.Wall(),
 		SignedBy: describeSeats(j.Charter(), &p.Epoch.Seats), Writes: []SignedWrite{},
 	}
-	v := &Verdict{Kind: KindHistory, Server: p.Epoch.Leader(), Timeline: t}
-	next, err := j.page(v, result.Heads.OfKey, first)
+	return j.pages(&Verdict{Kind: KindHistory, Server: p.Epoch.Leader(), Timeline: t}, result.Heads.OfKey, first, later)
+}
+
+// pages completes a verdict with the versions from a link back.
+func (j judge) pages(v *Verdict, newest reference.Link, first *History, later [][]byte) (*Verdict, error) {
+	t := v.Timeline
+	next, err := j.page(v, newest, first)
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +148,11 @@ func (t *Timeline) describe() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "A genuine history of key %q, which proves no server guilty.\n", t.Key)
 	fmt.Fprintf(&b, "Servers %s, %s and %s signed for it, as of revision %d of shard %d.\n", t.SignedBy[0], t.SignedBy[1], t.SignedBy[2], t.AsOf, t.Shard)
-	fmt.Fprintf(&b, "The shard's clock stood at %s. The read names %s, who has not signed it.\n", t.ReadAt.Format(TimeLayout), t.Reader)
+	if t.IsArchived {
+		b.WriteString("It is from an archive, and does not show whether the key was written after that revision.\n")
+	} else {
+		fmt.Fprintf(&b, "The shard's clock stood at %s. The read names %s, who has not signed it.\n", t.ReadAt.Format(TimeLayout), t.Reader)
+	}
 	if len(t.Writes) == 0 {
 		return b.String() + "COMPLETE: the key had never been written."
 	}

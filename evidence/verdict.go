@@ -65,6 +65,8 @@ func Judge(c *charter.Charter, file []byte, more ...[]byte) (*Verdict, error) {
 		return j.txnReceipt(item)
 	case *History:
 		return j.history(item, more)
+	case *ArchivedHistory:
+		return j.archivedHistory(item, more)
 	case Demand:
 		return j.challenge(item, more)
 	case *Loss:

@@ -19,7 +19,7 @@
 //	record     = link [writer version [created value[32] size: unless the version is 0]: unless the link is zero]
 //	result     = 'R' request[32] status clock era, then 0 | 1 record | 2 link link | 3 revision before repeated
 //	version    = 'V' revision index position created count (link of the key) (link of the shard) request
-//	summary    = 'S' point clock checkpoint
+//	summary    = 'S' point clock checkpoint [running[32]: unless it is zero]
 //
 // Transactions add these. A request whose op is a step has a step in place of its key and write, and what the leader adds in place of a signature.
 //
@@ -51,6 +51,7 @@
 //	  the visits    first next leapt: likewise, with the byte 3
 //	  the age       age txns memos sessions values versions forgotten: from the fifth rules on, with the byte 4 (age.go)
 //	  milestones    age clock, for each, less those of the one before: likewise, with the byte 5
+//	  running       the running hash of all versions[32]: likewise, with the byte 15 (running.go)
 //	1 a record      record [mode holders settled: if it is locked]
 //	2 a session     done next swept [latest: if it began under rules 4]
 //	3 a decision    seq fingerprint[8] decision [the rest of the digest[24]: from rules 4 on]

@@ -140,6 +140,7 @@ func (m *Machine) leaveVersion(o *Outcome, v *Version, old *Record) Record {
 	leaf := v.Append(make([]byte, 1, len(w.Key)+len(w.Signature)+usualRest)) // with the first byte of a Merkle leaf, which spares VersionHash's copy
 	encoded, record := leaf[1:], v.record(wire.Sum(leaf))
 	h.newest, m.late = record.Link(), max(m.late, uint64(h.clock)-min(uint64(h.clock), v.Revision))
+	m.extendRunning(record.History)
 	m.chargeRecord(w.Key, old, &record)
 	o.Changes = append(o.Changes, Change{Key: w.Key, Old: *old, Record: record, Version: encoded})
 	return record

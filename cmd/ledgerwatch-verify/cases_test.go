@@ -56,6 +56,7 @@ func makeVectors() *suite {
 	s.begin(c)
 	s.claimHeads()
 	s.openings()
+	s.archivedHistories()
 	return s
 }
 
