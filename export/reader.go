@@ -167,7 +167,7 @@ func (r *Reader) versions(row *Row, since uint64, visit Visitor) error {
 		}
 		count += len(earlier.Versions)
 	}
-	r.report.count(row, count, next.Revision > since)
+	r.report.Count(row, count, next.Revision > since)
 	return err
 }
 

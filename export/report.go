@@ -35,7 +35,8 @@ type Report struct {
 	Cut      int `json:"histories_cut"` // keys that lack some of their versions
 }
 
-func (p *Report) count(row *Row, versions int, isCut bool) {
+// Count adds a key's row, with so many versions, which may not be all that it has had.
+func (p *Report) Count(row *Row, versions int, isCut bool) {
 	switch {
 	case IsBookkeeping(row.Write.Key, row.Write.Size):
 		p.Reserved++

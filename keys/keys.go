@@ -41,6 +41,7 @@ const (
 	ForLoss      Purpose = "loss"      // a server admits that it lost part of its log
 	ForDecisions Purpose = "decisions" // a councillor has applied a block of the council's log
 	ForConsent   Purpose = "consent"   // a client lends its rights to one transaction
+	ForArchive   Purpose = "archive"   // a server has written a file of its archive
 	ForSalvage   Purpose = "salvage"   // a server has held writes that their shard may have given up
 
 	ForAcknowledgement Purpose = "acknowledgement" // a challenge has reached its server

@@ -47,6 +47,9 @@ func unionFlags(cfg *lab.Config) *pflag.FlagSet {
 	// This passes on `ledgerwatch serve --memory-mib`, and is off as that is. Set it to test a limit (journal/refilling.md has the
 	// figures).
 	f.Uint32Var(&cfg.MemoryMiB, "memory-mib", 0, "each server's limit on memory (default none)")
+	// This passes on `ledgerwatch serve --archive`. Off by default, as archives only grow. Set it to try them, or to measure their cost
+	// (journal/the-archive.md).
+	f.BoolVar(&cfg.Archive, "archive", false, "have each server keep an archive, in archive/SERVER")
 	f.IntVar(&cfg.Procs, "procs", 0, "each server's GOMAXPROCS (default twice its share of this machine)")
 	// Profiles show where time and memory go. Off by default, as they take a port for each server. Turn them on to trace a cost, as in
 	// journal/comparisons.md. Their own cost was not measured.

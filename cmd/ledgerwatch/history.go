@@ -68,15 +68,10 @@ FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
 		if shown.Imported, before, err = r.importedHistory(cmd, args[0]); err != nil {
 			shown.ImportedError = err.Error()
 		}
-		for i := 0; i < len(files) && *out != ""; i++ {
-			path := *out
-			if i > 0 {
-				path += fmt.Sprint(".", i+1)
-			}
-			if err := cli.WriteFile(path, files[i]); err != nil {
+		if *out != "" {
+			if shown.Files, err = savePages(*out, files); err != nil {
 				return err
 			}
-			shown.Files = append(shown.Files, path)
 		}
 		text := v.Text + "\n"
 		if v.Timeline.Earlier != 0 && ended {
@@ -90,6 +85,21 @@ FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
 		return cli.Report(cmd, shown, fmt.Sprintf("%s\nSaved. Anyone can check it with: ledgerwatch-verify --charter FILE %s\n", text, strings.Join(shown.Files, " ")))
 	}
 	return cmd
+}
+
+// savePages writes a history's files, and returns their paths.
+func savePages(first string, files [][]byte) (paths []string, err error) {
+	for i, file := range files {
+		path := first
+		if i > 0 {
+			path += fmt.Sprint(".", i+1)
+		}
+		if err := cli.WriteFile(path, file); err != nil {
+			return nil, err
+		}
+		paths = append(paths, path)
+	}
+	return paths, nil
 }
 
 // fetchHistory returns up to so many pages, or all if that is 0, and whether no more are to be had.

@@ -22,6 +22,9 @@ func serveCommand() *cobra.Command {
 	var cfg server.Config
 	m, d := memberFlags(cmd, charter.Server), cli.DaemonFlags(cmd)
 	cli.Required(cmd, &cfg.Dir, "data", "the `DIR` for the server's log and records")
+	// This keeps every version for good, and bounds what the loss of three disks costs. It is off by default, as only the firm knows a
+	// place that does not fail with DIR. Give it on every server in production. Its cost is in journal/the-archive.md.
+	cmd.Flags().StringVar(&cfg.Archive, "archive", "", "the `DIR` to which all entries are added each second; keep it on other storage than --data")
 	listenFlag(cmd, &cfg.Listen)
 	cacheMiB := cmd.Flags().Uint32("cache-mib", 0, "memory for cached records, with a quarter more for their index, in `MiB` (default a quarter of --memory-mib, or 128)")
 	refillMiB := cmd.Flags().Uint32("refill-mib", server.DefaultRefillMiB, "how much of other servers' records to fetch in a second, in `MiB`")

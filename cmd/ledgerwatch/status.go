@@ -48,7 +48,7 @@ func describeStatus(s *gateway.Status) string {
 }
 
 func serverTable(servers []gateway.ServerStatus) string {
-	rows := []string{"SERVER\tFIRM\tSTATE\tRULES\tLEADS\tAUDIT LAG\tLOG\tNOTE"}
+	rows := []string{"SERVER\tFIRM\tSTATE\tRULES\tLEADS\tAUDIT LAG\tLOG\tARCHIVE LAG\tNOTE"}
 	for _, s := range servers {
 		state, rules := s.State, "-"
 		if s.Standing != charter.Active.String() {
@@ -57,12 +57,12 @@ func serverTable(servers []gateway.ServerStatus) string {
 		if s.Build.Rules != 0 {
 			rules = fmt.Sprint("to ", s.Build.Rules)
 		}
-		figures := fmt.Sprintf("%d\t%.1f s\t%.1f MiB\t", s.Leads, s.AuditLag, float64(s.LogBytes)/(1<<20))
+		figures := fmt.Sprintf("%d\t%.1f s\t%.1f MiB\t%s\t", s.Leads, s.AuditLag, float64(s.LogBytes)/(1<<20), s.Archive)
 		switch {
 		case s.Refused != "":
-			figures = "-\t-\t-\trefused: " + s.Refused
+			figures = "-\t-\t-\t-\trefused: " + s.Refused
 		case !s.Reachable:
-			figures = "-\t-\t-\tunreachable"
+			figures = "-\t-\t-\t-\tunreachable"
 		case s.Starting:
 			figures += "waits for the council to say whether its disk is old"
 		case s.Filling > 0:

@@ -10,6 +10,12 @@ import (
 
 // gatewayShell returns a shell whose commands call the gateway of a running union, with its charter in union.json.
 func gatewayShell(t *testing.T) shell {
+	sh, _ := unionShell(t)
+	return sh
+}
+
+// unionShell also returns the union.
+func unionShell(t *testing.T) (shell, *labtest.Local) {
 	sh, u := newShell(t), labtest.InProcess(t, 4, 4, 1, 2)
 	g, err := gateway.Open(gateway.Config{Charter: u.Charter, Key: chartertest.Key("c1"), Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0", Timeout: labtest.Patience})
 	if err != nil {
@@ -18,7 +24,7 @@ func gatewayShell(t *testing.T) shell {
 	labtest.Background(t, g.Run)
 	t.Setenv("LEDGERWATCH_GATEWAY", g.HTTPAddress())
 	sh.write("union.json", u.Charter.File())
-	return sh
+	return sh, u
 }
 
 func TestMovingRecordsInBulk(t *testing.T) {

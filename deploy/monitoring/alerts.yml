@@ -87,6 +87,29 @@ groups:
           summary: "{{ $labels.server }} of {{ $labels.firm }} has {{ $value }} files of writes that a recovery may have given up."
           action: Copy the files that `ledgerwatch status` names, and deal with them with `ledgerwatch salvage`.
 
+      - alert: LedgerwatchArchiveLags
+        expr: max by (server, firm) (ledgerwatch_server_archive_lag_seconds) > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of {{ $labels.server }} of {{ $labels.firm }} is {{ $value | humanizeDuration }} behind."
+          action: Run `ledgerwatch status` for the reason. Mend it within the charter's retention, or the archive gets a gap.
+
+      - alert: LedgerwatchArchiveHasNewGap
+        expr: max by (server, firm) (ledgerwatch_server_archive_gaps - min_over_time(ledgerwatch_server_archive_gaps[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of {{ $labels.server }} of {{ $labels.firm }} has {{ $value }} new gaps."
+          action: Run `ledgerwatch archive verify`, and get a copy of another firm's archive that has those entries.
+
+      - alert: LedgerwatchNoArchive
+        expr: max by (server, firm) (ledgerwatch_server_has_archive) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} of {{ $labels.firm }} keeps no archive."
+          action: Start it with --archive, so that its history outlives its disk.
+
       - alert: LedgerwatchDiskLow
         expr: min by (server, firm) (ledgerwatch_server_disk_free_bytes / ledgerwatch_server_disk_size_bytes) < 0.15
         for: 5m

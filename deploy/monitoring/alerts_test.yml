@@ -109,6 +109,25 @@ tests:
           - {labels: '{alertname="LedgerwatchWritesSalvaged", server="s1"}', value: 1}
       - {expr: *firing, eval_time: 15m}
 
+  - name: an archive that lags, one with a new gap, one with an old gap, and a server with none
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ledgerwatch"}', values: 1x80}
+      - {series: 'ledgerwatch_server_archive_lag_seconds{server="s1"}', values: 1x4 100x10 1x65}
+      - {series: 'ledgerwatch_server_archive_gaps{server="s2"}', values: 0x4 1x75}
+      - {series: 'ledgerwatch_server_archive_gaps{server="s3"}', values: 2x80}
+      - {series: 'ledgerwatch_server_has_archive{server="s4"}', values: 0x80}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="LedgerwatchArchiveLags", server="s1"}', value: 1}
+          - {labels: '{alertname="LedgerwatchArchiveHasNewGap", server="s2"}', value: 1}
+      - expr: *firing
+        eval_time: 75m
+        exp_samples:
+          - {labels: '{alertname="LedgerwatchNoArchive", server="s4"}', value: 1}
+
   - name: a disk that is low, one that is filling, and one that has room to fill
     interval: 1m
     input_series:

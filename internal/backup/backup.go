@@ -167,18 +167,23 @@ func Take(ctx context.Context, dataDir, to string, bytesPerSecond int) (*Manifes
 			return errors.New("something other than the server has connected: try again")
 		}
 		m.Server, m.Time, m.Unreceipted = h.Server, h.Time, h.Unreceipted
-		if err := receiveRows(dir, m, read, bytesPerSecond); err != nil {
+		if err := fillDisk(dir, m, func(d disk.Disk) error { return receiveRows(d, read, bytesPerSecond) }); err != nil {
 			return err
 		}
-		if err := durable.WriteFile(filepath.Join(dir, copyFile), nil, 0o600); err != nil {
-			return err
-		}
-		// The charter is not listed: it has signatures of its own, and an operator may amend it.
-		if m.Files, err = listFiles(dir); err != nil {
-			return err
-		}
-		return durable.WriteFile(filepath.Join(dir, CharterFile), h.Charter, 0o600)
+		return m.finishCopy(dir, h.Charter)
 	})
+}
+
+// finishCopy adds what a copy has beside its disk.
+func (m *Manifest) finishCopy(dir string, charterFile []byte) (err error) {
+	if err := durable.WriteFile(filepath.Join(dir, copyFile), nil, 0o600); err != nil {
+		return err
+	}
+	// The charter is not listed: it has signatures of its own, and an operator may amend it.
+	if m.Files, err = listFiles(dir); err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(dir, CharterFile), charterFile, 0o600)
 }
 
 // Describe is like [Take] for a server that is stopped, but writes only the manifest.
@@ -239,7 +244,8 @@ func ask(ctx context.Context, dataDir string) (conn net.Conn, secret string, err
 	return conn, r.Secret, nil
 }
 
-func receiveRows(dir string, m *Manifest, read func(any) error, bytesPerSecond int) (err error) {
+// fillDisk makes a copy's disk, has fill write it, and describes it.
+func fillDisk(dir string, m *Manifest, fill func(disk.Disk) error) (err error) {
 	if err := store.ClaimFolder(dir); err != nil {
 		return err
 	}
@@ -248,15 +254,20 @@ func receiveRows(dir string, m *Manifest, read func(any) error, bytesPerSecond i
 		return err
 	}
 	defer func() { err = errors.Join(err, d.Close()) }()
+	if err := fill(d); err != nil {
+		return err
+	}
+	return server.WithOfflineDisk(d, func(o *server.Offline) error {
+		defer o.MarkOld() // an old disk shows no tails
+		return m.describe(o)
+	})
+}
+
+func receiveRows(d disk.Disk, read func(any) error, bytesPerSecond int) error {
 	for due := time.Now(); ; time.Sleep(time.Until(due)) {
 		var next chunk
-		if err := read(&next); err != nil {
+		if err := read(&next); err != nil || len(next.Keys) == 0 {
 			return err
-		} else if len(next.Keys) == 0 {
-			return server.WithOfflineDisk(d, func(o *server.Offline) error {
-				defer o.MarkOld() // an old disk shows no tails
-				return m.describe(o)
-			})
 		}
 		for i, key := range next.Keys {
 			d.Set(key, next.Values[i])

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -174,6 +175,10 @@ func (s scrape) server(v *ServerStatus) {
 	s.gauge("server_filling", "Shards for which the server is fetching what it lacks.", float64(v.Filling), of()...)
 	s.gauge("server_no_time_seconds", "For how long the server has lacked the union's time, and so has taken no writes.", v.NoTime, of()...)
 	s.gauge("server_audit_lag_seconds", "The age of the oldest entry that the server has yet to replay.", v.AuditLag, of()...)
+	archive := cmp.Or(v.Archive, new(ArchiveStatus))
+	s.flag("server_has_archive", "1 if the server keeps an archive.", v.Archive != nil, of()...)
+	s.gauge("server_archive_lag_seconds", "The time since the server's archive last lacked nothing that has a receipt, or 0 if it keeps none.", archive.Lag, of()...)
+	s.gauge("server_archive_gaps", "Runs of entries that the server's archive will never have.", float64(archive.Gaps), of()...)
 	s.gauge("server_log_bytes", "The size of the server's ledgers.", float64(v.LogBytes), of()...)
 	if v.DiskSize > 0 {
 		s.gauge("server_salvage_files", "Salvage files that the server's firm has not signed off.", float64(len(v.Salvaged)), of()...)

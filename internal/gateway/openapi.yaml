@@ -771,6 +771,15 @@ components:
         ops_s: {type: number}
         cpu_s: {type: number}
         log_bytes: {type: integer}
+        archive:
+          type: object
+          nullable: true
+          description: Null if it keeps none.
+          properties:
+            lag_s: {type: number, description: The time since the archive last lacked nothing that has a receipt.}
+            shards_behind: {type: integer}
+            gaps: {type: integer, description: Runs of entries that it will never have.}
+            failure: {type: string, description: Why the last file could not be written.}
         salvage_files: {type: array, items: {type: string}, description: Those that its firm has not signed off.}
         disk_free_bytes: {type: integer}
         disk_size_bytes: {type: integer, description: 0 if unknown.}

@@ -70,6 +70,8 @@ type ServerStatus struct {
 	Sent      Traffic      `json:"sent_bytes"`
 	// NoTime is for how long it has lacked the union's time, and so has taken no writes.
 	NoTime float64 `json:"no_time_s"`
+	// Archive is nil if it keeps none.
+	Archive *ArchiveStatus `json:"archive"`
 }
 
 // Council is the council in a [Status]. With fewer than Quorum voting, no member of a shard can be replaced.
@@ -129,6 +131,7 @@ func (l *lookout) status(ctx context.Context) Status {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%s takes no part in some shards, since its copies may have final writes that they lack. "+
 			"It will salvage them. Only if its log says that they have diverged, back it up, stop it, run `ledgerwatch discard --data DIR %s`, and start it.", d.Server, ListShards(d.Shards)))
 	}
+	status.Warnings = append(status.Warnings, archiveWarnings(polled.Servers)...)
 	status.Warnings = append(status.Warnings, salvageWarnings(polled.Servers)...)
 	for _, s := range polled.Servers {
 		standing, state := c.Member(s.ID).Standing, string(s.State)
@@ -141,7 +144,7 @@ func (l *lookout) status(ctx context.Context) Status {
 		}
 		status.Servers = append(status.Servers, ServerStatus{
 			Name: c.Called(s.ID), Firm: s.Firm, State: state, Standing: standing.String(), Reachable: s.Reachable,
-			Build: s.Build, Refused: textOf(s.Refused), Salvaged: s.Salvaged, NoTime: noTime.Seconds(),
+			Build: s.Build, Refused: textOf(s.Refused), Salvaged: s.Salvaged, Archive: describeArchive(s.Archive), NoTime: noTime.Seconds(),
 			Seats: s.Seats, Leads: s.Leads, Filling: s.Filling, Starting: s.Starting, AuditLag: s.AuditLag.Seconds(),
 			Served: s.Served, Rate: seen.servers[s.ID].rates.served, CPU: s.CPU.Seconds(),
 			LogBytes: s.LogBytes, DiskFree: s.DiskFree, DiskSize: s.DiskSize, Sent: Traffic(s.Sent),

@@ -67,6 +67,9 @@ func (d *Directory) KeyFile(name string) string { return filepath.Join(d.Path, "
 // DataDir returns the path of a server's, councillor's or gateway's disk.
 func (d *Directory) DataDir(name string) string { return filepath.Join(d.Path, "data", name) }
 
+// ArchiveDir returns the path of a server's archive.
+func (d *Directory) ArchiveDir(name string) string { return filepath.Join(d.Path, "archive", name) }
+
 // newKey makes a key where a member of that role keeps it, and returns its public half.
 func (d *Directory) newKey(name string, role charter.Role) (string, error) {
 	if role == charter.Councillor {

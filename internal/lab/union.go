@@ -37,6 +37,8 @@ type Config struct {
 	Procs int
 	// CacheMiB and MemoryMiB are each honest server's --cache-mib and --memory-mib, unless zero.
 	CacheMiB, MemoryMiB uint32
+	// Archive has each honest server keep one, in [Directory.ArchiveDir].
+	Archive bool
 	// Pprof has each honest server serve Go's profiles on loopback.
 	Pprof bool
 	// LogLevel, if set, is that of each honest server.

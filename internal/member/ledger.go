@@ -61,6 +61,9 @@ func (m *Member) runNext() *reference.Outcome {
 	if o != nil {
 		m.noteEraTime(o)
 	}
+	if o != nil && m.srv.Ran != nil {
+		m.srv.Ran(m.shard, o)
+	}
 	if o != nil && m.state == Open {
 		m.clocks.ran(o, m.copy.Final().Index)
 		m.follower.ran(o)

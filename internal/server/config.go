@@ -18,6 +18,8 @@ type Config struct {
 	Charter *charter.Charter
 	Key     *keys.Private
 	Dir     string
+	// Archive is the directory of the server's archive, if it keeps one.
+	Archive string
 	// Listen and Routes are as in package transport.
 	Listen, Routes string
 	CacheBytes     int // for records and values, and a quarter more for the index; 128 MiB if zero

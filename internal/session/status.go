@@ -45,6 +45,8 @@ type ServerStatus struct {
 	// Starting says that it waits for the councillors to say whether its disk is old.
 	Starting bool
 	Charter  int // the newest version that it has
+	// Archive is nil if it keeps none.
+	Archive *frame.ArchiveStatus
 	// Salvaged names its salvage files that its firm has not signed off.
 	Salvaged []string
 	// NoTime is set if it lacks the union's time, and so takes no writes.
@@ -175,7 +177,7 @@ func describeServer(c *charter.Charter, p *peer, now time.Duration) ServerStatus
 	v := ServerStatus{ID: p.id, Skew: p.skew, Name: m.Name, Firm: c.FirmName(m.Firm)}
 	if f := p.status; f != nil {
 		v.Starting, v.Charter, v.AuditLag, v.CPU, v.Sent, v.LogBytes = f.Starting, f.Charter, f.AuditLag, f.CPU, f.Sent, f.LogBytes
-		v.Salvaged = f.Salvaged[:min(len(f.Salvaged), frame.MaxSalvaged)]
+		v.Archive, v.Salvaged = f.Archive, f.Salvaged[:min(len(f.Salvaged), frame.MaxSalvaged)]
 		v.clock, v.LeaseLeft, v.lacksRoom, v.NoTime, v.ShardAhead = f.Clock.Wall(), f.LeaseLeft, f.LacksRoom, f.NoTime, f.ShardAhead
 		v.Served, v.DiskFree, v.DiskSize, v.PeakMemory, v.Age = f.Served, f.DiskFree, f.DiskSize, f.PeakMemory, now-p.answeredAt
 	}

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/text/transform"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
@@ -68,36 +69,50 @@ func (l *line) check() error {
 
 // linesOf reads an export as lines, but for its first and last.
 func linesOf(r *export.Reader, take func(*line) error) (*export.Report, error) {
-	c := r.Union()
-	union := c.Union().String()
 	return r.ReadAll(func(key []byte, row *export.Row, earlier *evidence.History) error {
-		l, versions := new(line), earlier.Versions
-		l.KeyText, l.KeyBytes = spell(key)
-		if row != nil {
-			versions, l.Deleted = slices.Concat([]*reference.Version{row.Version}, versions), row.Write.Op == reference.Delete
+		if l := lineOf(r.Union(), key, row, earlier.Versions); l != nil {
+			return take(l)
 		}
-		if row != nil && !l.Deleted {
-			l.ValueText, l.ValueBytes = spell(row.Value.Data())
-		}
-		if !export.IsBookkeeping(key, uint32(len(l.value()))) {
-			l.Past = &Past{Name: c.Name(), Union: union}
-			for _, v := range versions {
-				l.Past.Versions = append(l.Past.Versions, evidence.Show(c, v))
-			}
-		} else if row == nil || isBookmark(key) { // a bookmark speaks only of the union that it is in
-			return nil
-		}
-		return take(l)
+		return nil
 	})
 }
 
+// lineOf returns that of a key's row, or only of some earlier versions. It is nil for what an export leaves out.
+func lineOf(c *charter.Charter, key []byte, row *export.Row, versions []*reference.Version) *line {
+	l := new(line)
+	l.KeyText, l.KeyBytes = spell(key)
+	if row != nil {
+		versions, l.Deleted = slices.Concat([]*reference.Version{row.Version}, versions), row.Write.Op == reference.Delete
+	}
+	if row != nil && !l.Deleted {
+		l.ValueText, l.ValueBytes = spell(row.Value.Data())
+	}
+	if !export.IsBookkeeping(key, uint32(len(l.value()))) {
+		l.Past = &Past{Name: c.Name(), Union: c.Union().String()}
+		for _, v := range versions {
+			l.Past.Versions = append(l.Past.Versions, evidence.Show(c, v))
+		}
+	} else if row == nil || isBookmark(key) { // a bookmark speaks only of the union that it is in
+		return nil
+	}
+	return l
+}
+
 func writeLines(w io.Writer, r *export.Reader, origin *export.Origin) error {
+	return writeBetween(w, origin, func(take func(*line) error) error {
+		_, err := linesOf(r, take)
+		return err
+	})
+}
+
+// writeBetween writes the lines that each gives, between a file's first and last.
+func writeBetween(w io.Writer, origin *export.Origin, each func(take func(*line) error) error) error {
 	out := json.NewEncoder(w)
 	out.SetEscapeHTML(false)
 	if err := out.Encode(line{Origin: origin}); err != nil {
 		return err
 	}
-	if _, err := linesOf(r, func(l *line) error { return out.Encode(l) }); err != nil {
+	if err := each(func(l *line) error { return out.Encode(l) }); err != nil {
 		return err
 	}
 	return out.Encode(line{End: true})

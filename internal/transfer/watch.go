@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"math"
+	"net/http"
 	"net/url"
 	"strconv"
 	"time"
@@ -51,7 +52,7 @@ func (g *Gateway) Watch(ctx context.Context, prefix []byte, after *uint64, show 
 
 // readBatches takes the lines of one request, and returns why they have ended.
 func (g *Gateway) readBatches(ctx context.Context, path string, take func(gateway.Batch) error) error {
-	response, err := g.request(ctx, path, nil)
+	response, err := g.request(ctx, http.MethodGet, path, nil, nil)
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,8 @@ import (
 // keys, which are made in their folders. Each of its methods ends the test if it fails.
 type Local struct {
 	Charter *charter.Charter // with every amendment that Amend has made
+	// Archives are the directories of the servers that are to keep one, from their next start.
+	Archives map[string]string
 
 	t       testing.TB
 	dir     string
@@ -101,8 +103,9 @@ func (l *Local) Start(names ...string) {
 				return council.Run(ctx, council.Config{Charter: c, Dir: dir, Logger: log})
 			})
 		default:
+			archive := l.Archives[name]
 			l.running[name] = start(l.t, func(ctx context.Context) error {
-				return backup.Run(ctx, server.Config{Charter: c, Key: chartertest.KeyOf(c, m.ID), Dir: dir, CacheBytes: 16 << 20, Logger: log, NewCore: l.lossyCore(name)})
+				return backup.Run(ctx, server.Config{Charter: c, Key: chartertest.KeyOf(c, m.ID), Dir: dir, Archive: archive, CacheBytes: 16 << 20, Logger: log, NewCore: l.lossyCore(name)})
 			})
 		}
 	}

@@ -1,0 +1,269 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/ranking"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// Archives are those of some servers, read together. Whatever is damaged or forged in one is taken from another, and noted in [Archives.Findings].
+type Archives struct {
+	checker *charter.Checker
+	each    []*archive
+
+	shards map[charter.Shard]*shelf // nil until the heads are read
+
+	mu       sync.Mutex
+	findings map[Finding]bool
+}
+
+// An archive is one directory.
+type archive struct {
+	dir     string
+	volumes []volume
+
+	// These follow from its heads.
+	server      string
+	files       int
+	first, last time.Time
+	isClosed    bool // its last file is that of a planned stop
+}
+
+// A shelf is all that the archives have of one shard.
+type shelf struct {
+	sections []*stored // by the entries with which they begin
+	images   []*image  // whole ones, newest first
+	settled  map[spot]uint64
+	markedAt time.Time // of the last file with a mark
+}
+
+// A spot is an entry in an era.
+type spot struct {
+	era   int
+	index uint64
+}
+
+// Find returns the archives in some directories, each of which is one, or has them as its folders. It reads only their amendments.
+func Find(c *charter.Charter, dirs ...string) (*Archives, error) {
+	a := &Archives{findings: map[Finding]bool{}}
+	for _, dir := range dirs {
+		found, err := findIn(filepath.Clean(dir))
+		if err != nil {
+			return nil, err
+		}
+		a.each = append(a.each, found...)
+	}
+	slices.SortFunc(a.each, func(x, y *archive) int { return cmp.Compare(x.dir, y.dir) })
+	a.each = slices.CompactFunc(a.each, func(x, y *archive) bool { return x.dir == y.dir })
+	var isOfUnion bool
+	for _, one := range a.each {
+		var is bool
+		c, is = one.amend(c)
+		isOfUnion = isOfUnion || is
+	}
+	if !isOfUnion {
+		return nil, errors.New("no archive here is of the charter's union: check the charter, and after a succession give the newest")
+	}
+	a.checker = charter.NewChecker(c)
+	return a, nil
+}
+
+func findIn(dir string) (found []*archive, err error) {
+	volumes, err := listVolumes(dir)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the archive: %w", err)
+	} else if len(volumes) > 0 {
+		return []*archive{{dir: dir, volumes: volumes}}, nil
+	}
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		if volumes, _ := listVolumes(filepath.Join(dir, e.Name())); len(volumes) > 0 {
+			found = append(found, &archive{dir: filepath.Join(dir, e.Name()), volumes: volumes})
+		}
+	}
+	if len(found) == 0 {
+		return nil, fmt.Errorf("%s has no archive: give what `serve --archive` was given, a copy of that, or a directory of such", dir)
+	}
+	return found, nil
+}
+
+// amend returns a charter with the amendments of the newest volume that can be read, and whether that is of its union. They have signatures of their own.
+func (one *archive) amend(c *charter.Charter) (_ *charter.Charter, isOfUnion bool) {
+	for _, v := range slices.Backward(one.volumes) {
+		h, err := readHead(v.file(0), nil)
+		if err != nil {
+			isOfUnion = true // as far as anyone can tell
+			continue
+		}
+		if h.union != c.Union() {
+			return c, c.Of(h.union) != nil
+		}
+		for _, amendment := range h.amendments {
+			if next, err := c.Amend(amendment); err == nil {
+				c = next
+			}
+		}
+		return c, true
+	}
+	return c, isOfUnion
+}
+
+// Open is [Find] and then [Archives.Load] of every shard.
+func Open(c *charter.Charter, dirs ...string) (*Archives, error) {
+	a, err := Find(c, dirs...)
+	if err == nil {
+		a.Load(nil)
+	}
+	return a, err
+}
+
+// Charter returns the one that was given, with the archives' amendments.
+func (a *Archives) Charter() *charter.Charter { return a.checker.Charter() }
+
+// Load reads the head of every file, and keeps what those say of some shards, or of all if none is named. It takes about 200 bytes for each section.
+func (a *Archives) Load(only []charter.Shard) {
+	isWanted := func(s charter.Shard) bool {
+		return int(s) < a.Charter().Shards() && (len(only) == 0 || slices.Contains(only, s))
+	}
+	a.shards = map[charter.Shard]*shelf{}
+	blocks := make([][]*stored, len(a.each))
+	inParallel(len(a.each), func(i int) { blocks[i] = a.load(a.each[i], isWanted) })
+	for _, list := range blocks {
+		images := imageGatherer{}
+		for _, k := range list {
+			s := a.shelf(k.shard)
+			if k.kind == kindSection {
+				s.sections = append(s.sections, k)
+			} else if m := images.add(k); m != nil {
+				s.images = append(s.images, m)
+			}
+		}
+	}
+	for _, s := range a.shards {
+		slices.SortStableFunc(s.sections, func(x, y *stored) int { return cmp.Compare(x.from.Index, y.from.Index) })
+		slices.SortStableFunc(s.images, func(x, y *image) int { return y.parts[0].end().Compare(x.parts[0].end()) })
+	}
+}
+
+func (a *Archives) shelf(s charter.Shard) *shelf {
+	if a.shards[s] == nil {
+		a.shards[s] = &shelf{settled: map[spot]uint64{}}
+	}
+	return a.shards[s]
+}
+
+// load follows one archive's chain of files.
+func (a *Archives) load(one *archive, isWanted func(charter.Shard) bool) (blocks []*stored) {
+	var number, unread uint64
+	var previous wire.Hash
+	one.files = 0
+	for _, v := range one.volumes {
+		places, err := v.places()
+		if err != nil {
+			a.note(one, Damaged, "%v", err)
+		}
+		for _, place := range places {
+			f := &file{path: v.file(place), archive: one}
+			h, err := readHead(f.path, a.Charter())
+			if err != nil {
+				a.noteFile(f, err)
+				unread++
+				continue
+			}
+			switch {
+			case h.number > number+unread+1:
+				a.note(one, Missing, "%d files are missing before %s", h.number-number-unread-1, f.path)
+			case h.number == 1 && number > 0:
+				a.note(one, Missing, "the server began anew with %s, as it found no earlier file; any that followed file %d are missing", f.path, number)
+			case h.number <= number || h.number == number+1 && h.previous != previous:
+				a.note(one, Missing, "%s does not follow the file before it: one of them has been replaced, or the directory was set back", f.path)
+			}
+			if h.isMisfit {
+				a.noteFile(f, errors.New("it has been cut short or added to"))
+			}
+			f.time, number, previous, unread = h.time, h.number, h.hash, 0
+			one.take(h, a.Charter())
+			blocks = append(blocks, slices.DeleteFunc(h.storedIn(f), func(k *stored) bool { return !isWanted(k.shard) })...)
+			a.takeMarks(&h.head, isWanted)
+		}
+	}
+	return blocks
+}
+
+func (one *archive) take(h *signedHead, c *charter.Charter) {
+	if one.files++; one.files == 1 {
+		one.first = h.time
+	}
+	one.server, one.last, one.isClosed = c.Of(h.union).Member(h.server).Name, h.time, h.isLast
+}
+
+func (a *Archives) takeMarks(h *head, isWanted func(charter.Shard) bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, m := range h.marks {
+		if at := (spot{m.era, m.index}); m.settled > 0 && isWanted(m.shard) {
+			s := a.shelf(m.shard)
+			if s.settled[at] = max(s.settled[at], m.settled); h.time.After(s.markedAt) {
+				s.markedAt = h.time
+			}
+		}
+	}
+}
+
+// Shards returns those of which the archives have anything, in order.
+func (a *Archives) Shards() []charter.Shard { return slices.Sorted(maps.Keys(a.shards)) }
+
+// ShardsOf returns those of which one server's archive has anything, in order.
+func (a *Archives) ShardsOf(server string) []charter.Shard {
+	isOwn := func(k *stored) bool { return k.file.archive.server == server }
+	return slices.DeleteFunc(a.Shards(), func(s charter.Shard) bool { return !slices.ContainsFunc(a.shards[s].sections, isOwn) })
+}
+
+// Servers returns the names of those whose archives these are.
+func (a *Archives) Servers() (names []string) {
+	for _, one := range a.each {
+		if one.server != "" && !slices.Contains(names, one.server) {
+			names = append(names, one.server)
+		}
+	}
+	return names
+}
+
+// LastFile returns when the archives of some shards end, by their servers' clocks. That is the earliest of the times for each.
+func (a *Archives) LastFile(shards []charter.Shard) (earliest time.Time) {
+	for _, shard := range shards {
+		if s := a.shards[shard]; s != nil && !s.markedAt.IsZero() && (earliest.IsZero() || s.markedAt.Before(earliest)) {
+			earliest = s.markedAt
+		}
+	}
+	return earliest
+}
+
+// kept returns the last entry of a block that no restore has given up.
+func (a *Archives) kept(k *block) uint64 { return ranking.Kept(a.Charter(), k.shard, k.end(), k.epoch) }
+
+// inParallel calls do for each number below n, on as many goroutines as there are processors.
+func inParallel(n int, do func(i int)) {
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	for range min(n, runtime.GOMAXPROCS(0)) {
+		workers.Go(func() {
+			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+				do(i)
+			}
+		})
+	}
+	workers.Wait()
+}

@@ -1,0 +1,133 @@
+package archive
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/ranking"
+	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/reference"
+)
+
+const (
+	// fileEvery is how often a server hands its writer what has a receipt.
+	fileEvery = time.Second
+	// Entries with no write wait for up to quietEvery, or until they are quietBytes. A receipt is twenty times their size.
+	quietEvery, quietBytes = time.Minute, 32 << 10
+	// mostHeld bounds the bytes that wait in memory for a receipt, and likewise for the writer. The mender brings whatever is dropped.
+	mostHeld = 48 << 20
+)
+
+// A Feed is the archive as the server's own goroutine sees it. None of its methods waits.
+type Feed struct {
+	writer *Writer
+	store  *store.Store
+	// settled returns a revision through which the ledger of a shard's newest receipt is settled.
+	settled func(charter.Shard) uint64
+	// refresh has shadows show all that is committed.
+	refresh func()
+
+	shards []*fed // by number
+	held   int    // about the bytes in their drafts
+	dueAt  time.Duration
+}
+
+// fed is a feed's part for one shard.
+type fed struct {
+	draft
+	copy  *store.Copy
+	value func(*reference.Change) reference.Value
+	tip   ranking.Rank // where its last section ends
+	cutAt time.Duration
+}
+
+// A batch is what a feed hands over in one second.
+type batch struct {
+	at      time.Time
+	parcels []*parcel
+	marks   []mark // one for each shard whose records the server has
+	bytes   int
+	isLast  bool
+}
+
+// Feed returns the writer's feed, which must be its only one.
+func (w *Writer) Feed(s *store.Store, settled func(charter.Shard) uint64, refresh func()) *Feed {
+	w.feed = &Feed{writer: w, store: s, settled: settled, refresh: refresh, shards: make([]*fed, w.cfg.Checker.Charter().Shards())}
+	return w.feed
+}
+
+// Ran takes the outcome of the entry that a shard's copy has just run.
+func (f *Feed) Ran(shard charter.Shard, o *reference.Outcome) {
+	s := f.shards[shard]
+	if s == nil {
+		c := f.store.Copy(shard)
+		s = &fed{copy: c, value: func(change *reference.Change) reference.Value { return c.Value(&change.Record) }}
+		f.shards[shard] = s
+	}
+	if o.Point.Index <= s.tip.Index {
+		if s.copy.Has(s.tip.Point) { // it runs again from a checkpoint
+			return
+		}
+		s.tip = ranking.Rank{}
+	}
+	e := s.copy.Entry(o.Point.Index)
+	if e == nil {
+		return
+	}
+	f.held -= len(s.body)
+	if f.held+len(s.body) >= mostHeld {
+		s.draft = draft{}
+	}
+	s.add(store.Replayed{Entry: e, Outcome: o, Value: s.value})
+	f.held += len(s.body)
+}
+
+// Tick lets time pass.
+func (f *Feed) Tick(now time.Duration) {
+	if now >= f.dueAt {
+		f.dueAt = max(f.dueAt+fileEvery, now+fileEvery/2)
+		f.writer.offer(f.collect(now, false))
+	}
+	select {
+	case ask := <-f.writer.asks:
+		c := f.store.Copy(ask.shard)
+		c.KeepNewestFinal() // for the next ask, if this one finds no receipt to end at
+		f.refresh()
+		ask.answer <- shadowed{c.Shadow(), c.Held().Checkpoint.Index}
+	default:
+	}
+}
+
+// End hands over all that has a receipt, as the last file before a planned stop. It is for the feed's goroutine.
+func (w *Writer) End(now time.Duration) { w.offer(w.feed.collect(now, true)) }
+
+func (f *Feed) collect(now time.Duration, isLast bool) *batch {
+	b := &batch{at: time.Now(), isLast: isLast}
+	f.held = 0
+	for number, s := range f.shards {
+		if s == nil {
+			continue
+		}
+		if s.copy.HeldIndex() < max(s.tip.Index, 1) && len(s.entries) == 0 || s.copy.IsEmpty() { // the server has given the shard up
+			f.shards[number] = nil
+			continue
+		}
+		final := s.copy.Final()
+		isComplete := final.Point == s.tip.Point
+		if entries := s.through(final.Point); entries != nil {
+			isComplete = true
+			isQuiet := !anyWrites(entries) && s.tip.Index > 0 && s.from == s.tip.Point && epochOf(&final).Era == s.tip.Era
+			if !isQuiet || isLast || now-s.cutAt >= quietEvery || len(s.body) >= quietBytes {
+				p := s.cut(&final)
+				s.tip, s.cutAt = p.end(), now
+				b.parcels, b.bytes = append(b.parcels, p), b.bytes+p.length()
+			}
+		}
+		m := mark{shard: charter.Shard(number), era: s.tip.Era, index: s.tip.Index}
+		if isComplete {
+			m.settled = f.settled(m.shard)
+		}
+		b.marks, f.held = append(b.marks, m), f.held+len(s.body)
+	}
+	return b
+}

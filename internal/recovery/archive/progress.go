@@ -1,0 +1,103 @@
+package archive
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/ranking"
+	"quayside.example/ledgerwatch/reference"
+)
+
+const (
+	// imageEvery is how often a shard with writes gets an image, so that to rebuild it takes no more than a day's entries.
+	imageEvery = 24 * time.Hour
+	// mostDepth bounds the images that build on each other. The next has every value again.
+	mostDepth = 30
+)
+
+// progress is a writer's knowledge of one shard. The feed's sections are written as they come, even if the archive lacks
+// something before them. The newest run of those is ahead, and counts once the mender has reached it.
+type progress struct {
+	position
+	ahead   *run
+	retryAt time.Time // of a job that did not succeed
+}
+
+// A run is sections that follow each other.
+type run struct {
+	from uint64
+	to   ranking.Rank
+}
+
+func (p *parcel) passesThrough(point reference.Point) bool {
+	return p.from == point || slices.Contains(p.points, point)
+}
+
+// takeFed takes a section of the feed's, and reports whether the archive lacks any of it.
+func (g *progress) takeFed(p *parcel) (isNew bool) {
+	switch {
+	case p.era == g.whole.Era && p.to.Index <= g.whole.Index:
+		return false
+	case p.passesThrough(g.whole.Point):
+		g.whole, g.ahead = p.end(), nil
+	case g.ahead != nil && p.passesThrough(g.ahead.to.Point):
+		g.ahead.to = p.end()
+	default:
+		g.ahead = &run{p.from.Index, p.end()}
+	}
+	g.hasWrites = g.hasWrites || p.hasWrites
+	return true
+}
+
+// takeMended takes what the mender has made of a job. That continues the archive, unless the feed has done so meanwhile.
+func (g *progress) takeMended(j *job, p *parcel, now time.Time) {
+	if p.kind == kindImage && !p.isLastPart {
+		return
+	}
+	if g.hasWrites = g.hasWrites || p.hasWrites; p.kind == kindImage {
+		if p.from.Index == 0 {
+			g.depth = 0
+		}
+		g.image, g.imagedAt, g.depth, g.hasWrites = p.end(), now, g.depth+1, j.isMending()
+	}
+	if !j.isMending() || g.whole != j.reached {
+		return
+	}
+	if p.kind == kindImage && g.whole.Index > 0 && g.whole.Index < p.to.Index {
+		g.gaps++
+	}
+	g.whole, j.reached = p.end(), p.end()
+	if g.ahead != nil && g.ahead.from <= g.whole.Index {
+		if g.ahead.to.Compare(g.whole) > 0 && g.ahead.to.Index >= g.whole.Index {
+			g.whole = g.ahead.to
+		}
+		g.ahead = nil
+	}
+}
+
+func (g *progress) isBehind(m mark) bool {
+	return g.ahead != nil || m.era > g.whole.Era || m.era == g.whole.Era && m.index > g.whole.Index
+}
+
+// mending returns the job for a shard that is behind.
+func (g *progress) mending(m mark) *job {
+	j := &job{shard: g.shard, from: g.whole.Point, until: m.index, reached: g.whole}
+	if g.ahead != nil {
+		j.until = g.ahead.from
+	}
+	j.until = max(j.until, 1)
+	return j
+}
+
+func (g *progress) needsImage(now time.Time) bool {
+	return g.hasWrites && now.Sub(g.imagedAt) >= imageEvery
+}
+
+// imaging returns the job for a shard's daily image.
+func (g *progress) imaging() *job {
+	j := &job{shard: g.shard}
+	if g.depth < mostDepth && g.image.Era == g.whole.Era {
+		j.from = g.image.Point
+	}
+	return j
+}

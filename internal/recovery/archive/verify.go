@@ -1,0 +1,220 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// slack is by how much archives that were copied or stopped at the same moment may differ at their ends.
+const slack = 3 * time.Second
+
+// A Report says what some archives hold, and what is wrong with them.
+type Report struct {
+	Archives []*Summary `json:"archives"`
+	// Whole counts the shards that the archives together have from their first entries, and Absent are those of which they have nothing.
+	Whole    int             `json:"shards_whole"`
+	Absent   []charter.Shard `json:"shards_absent,omitempty"`
+	Findings []Finding       `json:"findings"`
+}
+
+// A Summary is that of one archive.
+type Summary struct {
+	Dir    string    `json:"dir"`
+	Server string    `json:"server"`
+	Files  int       `json:"files"`
+	First  time.Time `json:"first"`
+	Last   time.Time `json:"last"`
+	// IsClosed says that it ends with a planned stop. Otherwise only other archives can show whether files have been taken from its end.
+	IsClosed bool `json:"closed"`
+	Shards   int  `json:"shards"`
+	Late     int  `json:"shards_from_checkpoint"` // those that it does not have from their first entries
+	Versions int  `json:"versions"`
+	Images   int  `json:"checkpoints"`
+	// Trailing counts the shards of which another archive has a write more from its last seconds.
+	Trailing int `json:"shards_trailing"`
+}
+
+// A verifier checks every block.
+type verifier struct {
+	*Archives
+	mu        sync.Mutex
+	report    Report
+	summaries map[*archive]*Summary
+}
+
+// Verify checks all that [Archives.Load] has found, which it is given the same shards as.
+func (a *Archives) Verify(only []charter.Shard) *Report {
+	v := &verifier{Archives: a, summaries: map[*archive]*Summary{}}
+	for _, one := range a.each {
+		v.summaries[one] = &Summary{Dir: one.dir, Server: one.server, Files: one.files, First: one.first, Last: one.last, IsClosed: one.isClosed}
+		v.report.Archives = append(v.report.Archives, v.summaries[one])
+		inParallel(len(one.volumes), func(i int) { v.checkIndex(one, one.volumes[i]) })
+	}
+	shards := a.Shards()
+	inParallel(len(shards), func(i int) { v.checkShard(shards[i]) })
+	for s := range charter.Shard(a.Charter().Shards()) {
+		if a.shards[s] == nil && (len(only) == 0 || slices.Contains(only, s)) {
+			v.report.Absent = append(v.report.Absent, s)
+		}
+	}
+	v.report.Findings = append([]Finding{}, a.Findings()...)
+	return &v.report
+}
+
+// checkIndex sees that a lookup would miss no file.
+func (v *verifier) checkIndex(one *archive, in volume) {
+	places, _ := in.places()
+	for _, place := range places {
+		h, err := readHead(in.file(place), nil)
+		if keys, _ := readKeys(in.file(place)); err == nil && wire.Sum(keys) != h.keys {
+			v.noteFile(&file{path: in.file(place), archive: one}, errChanged)
+		}
+	}
+	f, size, err := openPlain(in.indexPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	} else if err == nil {
+		defer f.Close()
+		index, _ := readAt(f, size, 0, size)
+		if want, _ := in.buildIndex(); !bytes.Equal(index, want) {
+			err = errors.New("it does not fit the volume's files; without it, lookups read those")
+		}
+	}
+	if err != nil {
+		v.noteFile(&file{path: in.indexPath(), archive: one}, err)
+	}
+}
+
+// A cover is how far some sections of a shard reach, taken in order.
+type cover struct {
+	end      place
+	isLate   bool // it does not begin with the first entry
+	gaps     []string
+	versions int
+}
+
+// add takes the part of a section that is kept, and returns an error if it leaves out versions.
+func (c *cover) add(s *Section, k *stored, kept uint64) error {
+	switch {
+	case kept <= max(c.end.Index, k.from.Index):
+		return nil
+	case k.from.Index > c.end.Index && c.end.Index == 0:
+		c.isLate = true
+	case k.from.Index > c.end.Index:
+		c.gaps = append(c.gaps, fmt.Sprintf("entries %d to %d of shard %d, from before %s", c.end.Index+1, k.from.Index, k.shard, s.clock.Wall().Format(time.RFC3339)))
+	case s.pointAt(c.end.Index) == c.end.Point && s.runningAt(c.end.Index) != c.end.running:
+		return errLeavesOut
+	}
+	for i := range s.Versions {
+		if index := s.Versions[i].Index; c.end.Index < index && index <= kept {
+			c.versions++
+		}
+	}
+	c.end = s.placeAt(kept)
+	return nil
+}
+
+// A debt is the last write for which a server has vouched as a full member, as another's archive shows.
+type debt struct {
+	index uint64
+	shown *file
+}
+
+func (v *verifier) checkShard(shard charter.Shard) {
+	all, covers, debts := new(cover), map[*archive]*cover{}, map[string][]debt{}
+	for _, k := range v.shards[shard].sections {
+		s, one, kept := v.openSection(k), k.file.archive, v.kept(&k.block)
+		if s == nil {
+			continue
+		}
+		if covers[one] == nil {
+			covers[one] = new(cover)
+		}
+		v.checkKeys(s, k)
+		if err := covers[one].add(s, k, kept); err != nil {
+			v.noteBlock(k, err)
+			continue
+		}
+		_ = all.add(s, k, kept) // what it leaves out, its own archive's cover has found
+		for _, vouch := range s.Final.Vouches {
+			if vouch.HasResults() && s.lastWrite > 0 && s.lastWrite <= kept {
+				name := v.Charter().Member(vouch.By.Seal.Server).Name
+				debts[name] = append(debts[name], debt{s.lastWrite, k.file})
+			}
+		}
+	}
+	images := map[*archive][]*image{}
+	for _, m := range v.shards[shard].images {
+		if _, ok := v.openImage(m, nil); ok {
+			images[m.parts[0].file.archive] = append(images[m.parts[0].file.archive], m)
+		}
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, gap := range all.gaps {
+		if len(covers) > 1 {
+			v.note(nil, Gap, "no archive has %s", gap)
+		}
+	}
+	if !all.isLate && len(all.gaps) == 0 && all.end.Index > 0 {
+		v.report.Whole++
+	}
+	for _, one := range v.each {
+		v.judge(one, shard, covers[one], images[one], debts[one.server])
+	}
+}
+
+// checkKeys sees that the file's keys lead to the section's versions.
+func (v *verifier) checkKeys(s *Section, k *stored) {
+	var want []byte
+	for i := range s.Versions {
+		want = appendFingerprint(want, reference.RecordKey(s.Versions[i].Write.Key))
+	}
+	if keys, _ := k.readKeys(); !bytes.Equal(keys, want) {
+		v.noteFile(k.file, errors.New("its list of keys would hide a version"))
+	}
+}
+
+// judge sums up what one archive has of a shard. Its cover is nil if that is no section.
+func (v *verifier) judge(one *archive, shard charter.Shard, c *cover, images []*image, debts []debt) {
+	summary, reached := v.summaries[one], uint64(0)
+	summary.Images += len(images)
+	for _, m := range v.starts(shard) {
+		if slices.Contains(images, m) {
+			reached = max(reached, m.point().Index)
+		}
+	}
+	if c != nil {
+		summary.Shards, summary.Versions, reached = summary.Shards+1, summary.Versions+c.versions, max(reached, c.end.Index)
+		for _, gap := range c.gaps {
+			v.note(one, Gap, "it lacks %s", gap)
+		}
+		if c.isLate && len(images) == 0 {
+			v.note(one, Gap, "it has neither the first entries of shard %d nor a checkpoint", shard)
+		} else if c.isLate {
+			summary.Late++
+		}
+	}
+	debts = slices.DeleteFunc(slices.Clone(debts), func(d debt) bool { return d.index <= reached })
+	if i := slices.IndexFunc(debts, func(d debt) bool { return !isExcused(one, d.shown) }); i >= 0 {
+		v.note(one, Short, "it has shard %d up to entry %d, but its server has vouched for a write at entry %d, as %s shows", shard, reached, debts[i].index, debts[i].shown.path)
+	} else if len(debts) > 0 {
+		summary.Trailing++
+	}
+}
+
+// isExcused reports whether an archive may just have ended before it could have what another's file has.
+func isExcused(one *archive, f *file) bool {
+	isAtOwnEnd := f.time.Sub(one.last).Abs() <= slack
+	isStillGrowing := !f.archive.isClosed && f.archive.last.Sub(f.time) <= slack && f.archive.last.Sub(one.last) <= slack
+	return one.isClosed && isAtOwnEnd || isStillGrowing
+}

@@ -1,0 +1,24 @@
+package server
+
+import (
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/recovery/archive"
+)
+
+// startArchive returns nil unless the server keeps one.
+func (cfg *Config) startArchive(checker *charter.Checker) *archive.Writer {
+	if cfg.Archive == "" {
+		return nil
+	}
+	return archive.Start(archive.Config{Dir: cfg.Archive, Checker: checker, Signer: charter.NewSigner(cfg.Charter, cfg.Key), Logger: cfg.Logger})
+}
+
+// openArchive has the archive, if there is one, told of every entry that is run.
+func (n *Node) openArchive() {
+	if n.setup.Archive == nil {
+		return
+	}
+	settled := func(s charter.Shard) uint64 { return n.store.Copy(s).Settled() }
+	n.archive = n.setup.Archive.Feed(n.store, settled, func() { n.setup.Disk.View().Close() })
+	n.shared.Ran = n.archive.Ran
+}

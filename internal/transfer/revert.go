@@ -1,0 +1,233 @@
+package transfer
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// RevertOptions say which keys to set back, and to what.
+type RevertOptions struct {
+	Prefix []byte
+	// Export is the file whose records the keys are to hold. If it is nil, they are to be as they were at Revision.
+	Export   io.Reader
+	Revision uint64
+	// AsOf is the revision at which the keys are compared with that, or 0 for a fresh one.
+	AsOf uint64
+}
+
+// A Reversal is the writes that set some keys back. Each applies only if its key is still as it was at AsOf.
+type Reversal struct {
+	AsOf    uint64   `json:"as_of,string"`
+	Same    int      `json:"same"`             // records that need no write
+	Limits  string   `json:"limits,omitempty"` // which keys it is of, if the access rules have left out any
+	Changes []Change `json:"changes"`          // in order of keys
+}
+
+// A Change is one key's.
+type Change struct {
+	// Record is the key at AsOf, without its value. Its Revision is 0 if it was absent.
+	gateway.Record
+	Op string        `json:"op"` // put or delete
+	To gateway.Value `json:"to,omitzero"`
+	// LeftAlone says why it is not made, and IsDone that it has been.
+	LeftAlone string `json:"left_alone,omitempty"`
+	IsDone    bool   `json:"done,omitempty"`
+}
+
+// A present record has the digest of its value in place of that.
+type present struct {
+	gateway.Record
+	digest wire.Hash
+}
+
+// A planner compares the present records with those that are wanted, as those come.
+type planner struct {
+	*Gateway
+	RevertOptions
+	Reversal
+	unmatched map[string]present
+	isWanted  map[string]bool
+	// mayLack says that the export may have left out a record, which then is not deleted.
+	mayLack func(*gateway.Record) bool
+}
+
+// PlanRevert works out a reversal, and writes nothing. It holds each key in memory, and the values that are to be put.
+func (g *Gateway) PlanRevert(ctx context.Context, o RevertOptions) (*Reversal, error) {
+	p := &planner{Gateway: g, RevertOptions: o, unmatched: map[string]present{}, isWanted: map[string]bool{}, mayLack: func(*gateway.Record) bool { return false }}
+	if err := p.listPresent(ctx); err != nil {
+		return nil, err
+	}
+	var err error
+	if o.Export != nil {
+		err = p.readExport(bufio.NewReaderSize(o.Export, 64<<10))
+	} else {
+		err = p.listEarlier(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, now := range p.unmatched {
+		p.add(Change{Record: now.Record, Op: "delete"})
+	}
+	slices.SortFunc(p.Changes, func(a, b Change) int { return bytes.Compare(a.Key(), b.Key()) })
+	return &p.Reversal, nil
+}
+
+func (p *planner) listPresent(ctx context.Context) (err error) {
+	if p.Reversal.AsOf, p.Changes = p.RevertOptions.AsOf, []Change{}; p.Reversal.AsOf == 0 {
+		cut, err := p.Snapshot(ctx)
+		if p.Reversal.AsOf = cut.Revision; err != nil {
+			return err
+		}
+	}
+	if p.Revision > p.Reversal.AsOf {
+		return fmt.Errorf("revision %d is later than %d, from which the keys are to go back", p.Revision, p.Reversal.AsOf)
+	}
+	p.Limits, err = p.List(ctx, &Listing{Prefix: p.Prefix, Revision: p.Reversal.AsOf, Values: true}, func(records []gateway.Record) error {
+		for _, r := range records {
+			digest := wire.Sum(r.Bytes())
+			r.Value = gateway.Value{}
+			p.unmatched[string(r.Key())] = present{r, digest}
+		}
+		return nil
+	})
+	return err
+}
+
+func (p *planner) listEarlier(ctx context.Context) error {
+	limits, err := p.List(ctx, &Listing{Prefix: p.Prefix, Revision: p.Revision, Values: true}, func(records []gateway.Record) error {
+		for _, r := range records {
+			p.want(r.Key(), r.Bytes())
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("%w\nFor a revision that the union no longer keeps, give an export from `ledgerwatch archive export`", err)
+	} else if limits != p.Limits {
+		return errors.New("an amendment has changed what this gateway may read: run this again")
+	}
+	return nil
+}
+
+func (p *planner) readExport(in *bufio.Reader) (err error) {
+	var newest uint64
+	isDeleted := map[string]bool{}
+	take := func(l *line) error {
+		if l.Past != nil && len(l.Past.Versions) > 0 {
+			newest = max(newest, l.Past.Versions[0].Revision)
+		}
+		switch key := l.key(); {
+		case !l.hasValue() && !l.Deleted || !bytes.HasPrefix(key, p.Prefix) || export.IsReserved(key):
+		case p.isWanted[string(key)] || isDeleted[string(key)]:
+			return fmt.Errorf("the file has %q twice", key)
+		case l.Deleted:
+			isDeleted[string(key)] = true
+		default:
+			p.want(key, l.value())
+		}
+		return nil
+	}
+	var origin export.Origin
+	if title, _ := in.Peek(len(export.Title)); string(title) == export.Title {
+		origin, err = p.readSigned(in, take)
+	} else if origin, err = readLines(in, take); origin.Union == p.charter().Union().String() {
+		// Lines do not say what their reader was allowed to see. But a record that is older than the file, and not in it, was hidden.
+		p.mayLack = func(r *gateway.Record) bool { return r.Created <= newest && !isDeleted[string(r.Key())] }
+	}
+	switch {
+	case err != nil:
+		return err
+	case origin.Since != "":
+		return errors.New("the export has only what changed since another: give a full one")
+	case !bytes.HasPrefix(p.Prefix, origin.Prefix):
+		return fmt.Errorf("the export has only the keys that begin with %q: give that as the prefix, or a longer one", origin.Prefix)
+	}
+	return nil
+}
+
+func (p *planner) readSigned(in io.Reader, take func(*line) error) (origin export.Origin, err error) {
+	r, err := export.Open(in, p.charter())
+	if err != nil {
+		return origin, err
+	}
+	report, err := linesOf(r, take)
+	if err != nil {
+		return origin, err
+	}
+	p.mayLack = func(now *gateway.Record) bool { return !r.Has(r.Union(), now.Key()) }
+	return report.Origin, nil
+}
+
+// want takes a record that a key is to hold.
+func (p *planner) want(key, value []byte) {
+	now, exists := p.unmatched[string(key)]
+	delete(p.unmatched, string(key))
+	if p.isWanted[string(key)] = true; exists && now.digest == wire.Sum(value) {
+		p.Same++
+		return
+	}
+	now.KeyText, now.KeyOther = spell(key)
+	p.add(Change{Record: now.Record, Op: "put", To: gateway.SpellValue(value)})
+}
+
+func (p *planner) add(c Change) {
+	may := func(right charter.Right) bool { return p.charter().May(p.client, right, c.Key()) }
+	switch isAbsent := c.Revision == 0; {
+	case !may(charter.Read) || !may(charter.Write) && !(isAbsent && may(charter.Create)):
+		c.LeftAlone = "this gateway may not write it"
+	case c.Op == "delete" && p.mayLack(&c.Record):
+		c.LeftAlone = "the export's reader may not have seen it"
+	}
+	p.Changes = append(p.Changes, c)
+}
+
+// Revert makes a reversal's changes, and notes in each what became of it. It is safe to run again.
+func (g *Gateway) Revert(ctx context.Context, r *Reversal) error {
+	return each(ctx, len(r.Changes), g.Parallel, func(ctx context.Context, i int) error {
+		c := &r.Changes[i]
+		if c.LeftAlone != "" || ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		err := retry(ctx, g.Patience, func() error { return g.write(ctx, c, r.AsOf) })
+		problem, _ := errors.AsType[*gateway.Problem](err)
+		switch g.Keys.Add(1); {
+		case err == nil:
+			c.IsDone = true
+		case is(err, gateway.Conflict) || is(err, gateway.Absent):
+			c.LeftAlone = "it has been written since"
+		case is(err, gateway.Denied):
+			c.LeftAlone = problem.Reason
+		default:
+			return fmt.Errorf("key %q: %w", c.Key(), err)
+		}
+		return nil
+	})
+}
+
+// write has an idempotency key, so that a repeat is told the first outcome, and a late one undoes no later delete.
+func (g *Gateway) write(ctx context.Context, c *Change, asOf uint64) error {
+	name := wire.Sum(wire.AppendBytes(wire.AppendBytes(wire.AppendUint([]byte(c.Op), asOf), c.Key()), c.To.Bytes()))
+	method, header := http.MethodPut, http.Header{gateway.IdempotencyHeader: {"revert-" + name.String()}}
+	if c.Op == "delete" {
+		method = http.MethodDelete
+	}
+	if c.Revision == 0 {
+		header.Set("If-None-Match", "*")
+	} else {
+		header.Set("If-Match", front.ETag(c.Revision))
+	}
+	_, err := g.tryWith(ctx, method, gateway.KeyURL(gateway.KeyPath, string(c.Key()), nil), header, c.To.Bytes())
+	return err
+}
