@@ -134,9 +134,11 @@ func (a *Archives) Charter() *charter.Charter { return a.checker.Charter() }
 
 // Load reads the head of every file, and keeps what those say of some shards, or of all if none is named. It takes about 200 bytes for each section.
 func (a *Archives) Load(only []charter.Shard) {
-	isWanted := func(s charter.Shard) bool {
-		return int(s) < a.Charter().Shards() && (len(only) == 0 || slices.Contains(only, s))
+	isNamed := map[charter.Shard]bool{}
+	for _, s := range only {
+		isNamed[s] = true
 	}
+	isWanted := func(s charter.Shard) bool { return int(s) < a.Charter().Shards() && (len(only) == 0 || isNamed[s]) }
 	a.shards = map[charter.Shard]*shelf{}
 	blocks := make([][]*stored, len(a.each))
 	inParallel(len(a.each), func(i int) { blocks[i] = a.load(a.each[i], isWanted) })

@@ -112,10 +112,10 @@ func (f *Feed) collect(now time.Duration, isLast bool) *batch {
 			f.shards[number] = nil
 			continue
 		}
-		final := s.copy.Final()
-		isComplete := final.Point == s.tip.Point
+		final := s.newestFinal()
+		isComplete := s.copy.Final().Point == s.tip.Point
 		if entries := s.through(final.Point); entries != nil {
-			isComplete = true
+			isComplete = final.Point == s.copy.Final().Point
 			isQuiet := !anyWrites(entries) && s.tip.Index > 0 && s.from == s.tip.Point && epochOf(&final).Era == s.tip.Era
 			if !isQuiet || isLast || now-s.cutAt >= quietEvery || len(s.body) >= quietBytes {
 				p := s.cut(&final)
@@ -130,4 +130,16 @@ func (f *Feed) collect(now time.Duration, isLast bool) *batch {
 		b.marks, f.held = append(b.marks, m), f.held+len(s.body)
 	}
 	return b
+}
+
+// newestFinal returns the copy's, or while that catches up, the newest that it keeps within the draft.
+func (s *fed) newestFinal() store.Final {
+	newest, end := s.copy.Final(), s.from.Index+uint64(len(s.entries))
+	if newest.Index <= end || len(s.entries) == 0 {
+		return newest
+	}
+	for f, ok := s.copy.FinalAfter(s.from.Index); ok && f.Index <= end; f, ok = s.copy.FinalAfter(f.Index) {
+		newest = f
+	}
+	return newest
 }

@@ -97,20 +97,22 @@ var errEarlierRules = errors.New("the ledger has versions of earlier rules")
 
 func (m *mender) work() error {
 	if !m.isMending() {
-		return m.image(m.from)
+		return m.image(m.from, m.from.Index)
 	}
-	if at, ok := m.copy.StoredCheckpoint(m.from.Index); ok && m.copy.Has(m.from) {
-		if err := m.replay(at, m.from); !errors.Is(err, errEarlierRules) && !errors.Is(err, store.ErrNotKept) {
-			return err
-		}
+	if !m.copy.Has(m.from) {
+		return m.image(reference.Point{}, 0)
 	}
-	return m.image(reference.Point{})
+	if at, ok := m.copy.StoredCheckpoint(m.from.Index); ok && m.replay(at, m.from) == nil {
+		return nil
+	}
+	return m.image(reference.Point{}, m.from.Index)
 }
 
 // replay makes the sections after a point, as far as the job asks and the disk has receipts.
 func (m *mender) replay(at reference.Checkpoint, from reference.Point) error {
 	var d draft
 	var failed error
+	var hasAny bool
 	next, ok := m.copy.StoredFinalFrom(from.Index + 1)
 	if !ok {
 		return nil
@@ -130,17 +132,21 @@ func (m *mender) replay(at reference.Checkpoint, from reference.Point) error {
 		if p := d.cut(&next); p == nil || m.copy.Err() != nil || !m.handOver(p) || index >= m.until {
 			return false
 		}
+		hasAny = true
 		next, ok = m.copy.StoredFinalFrom(index + 1)
 		return ok
 	})
+	if hasAny { // the next job begins where this one has ended
+		return nil
+	}
 	return errors.Join(err, failed)
 }
 
-// image makes that of the newest checkpoint which the disk has with a receipt.
-func (m *mender) image(since reference.Point) error {
+// image makes that of the newest checkpoint which the disk has with a receipt, if that is above an entry.
+func (m *mender) image(since reference.Point, above uint64) error {
 	at, ok := m.copy.StoredCheckpoint(m.newest)
 	final, hasFinal := m.copy.StoredFinalFrom(at.Index)
-	if !ok || !hasFinal || final.Checkpoint != at || at.Index <= since.Index {
+	if !ok || !hasFinal || final.Checkpoint != at || at.Index <= above {
 		return store.ErrNotKept
 	}
 	e := epochOf(&final)

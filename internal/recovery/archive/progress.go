@@ -33,11 +33,11 @@ func (p *parcel) passesThrough(point reference.Point) bool {
 	return p.from == point || slices.Contains(p.points, point)
 }
 
-// takeFed takes a section of the feed's, and reports whether the archive lacks any of it.
+// takeFed takes a section of the feed's, and reports whether the archive may lack any of it.
 func (g *progress) takeFed(p *parcel) (isNew bool) {
 	switch {
 	case p.era == g.whole.Era && p.to.Index <= g.whole.Index:
-		return false
+		return p.from.Index < g.image.Index // an image may have overtaken the feed, and has no history
 	case p.passesThrough(g.whole.Point):
 		g.whole, g.ahead = p.end(), nil
 	case g.ahead != nil && p.passesThrough(g.ahead.to.Point):
