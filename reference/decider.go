@@ -13,7 +13,8 @@ import (
 // Defence: the honest members stamp the vote after that read began, and the middle stamp is no lower than both of theirs.
 //
 // Attack: anyone may send a step, so a rogue has others' transactions aborted. Defence: the decider aborts only on a ground that it can check.
-// Either its own clock has passed the deadline, or a participant's receipt shows that there will be no vote in favour.
+// Either its own clock has passed the deadline, or a participant's receipt shows that there will be no vote in favour,
+// or that it is asked to give way there (awaited.go).
 
 // HasDecider reports whether the transaction is of the fifth rules or later.
 func (t *Txn) HasDecider() bool { return t.Birth != 0 }
@@ -83,7 +84,10 @@ func (m *Machine) hear(t *turn) (list []heard) {
 
 func (m *Machine) decides(t *Txn) bool { return t.HasDecider() && t.Decider(m.terms) == m.shard }
 
-var late = Verdict{State: Aborted, Cause: CauseLate}
+var (
+	late    = Verdict{State: Aborted, Cause: CauseLate}
+	gaveWay = Verdict{State: Aborted, Cause: CauseConflict}
+)
 
 // groundToAbort returns the verdict that some participants' words force on the decider. That of a repeat counts most, since it answers the caller.
 func groundToAbort(words []heard) (v Verdict, isFound bool) {
@@ -93,16 +97,24 @@ func groundToAbort(words []heard) (v Verdict, isFound bool) {
 			v, isFound = said, true
 		case !isFound && (said.State == Forgotten || said.IsInDoubt()):
 			v, isFound = late, true
+		case !isFound && w.Vote.GivesWay:
+			v, isFound = gaveWay, true
 		}
 	}
 	return v, isFound
 }
 
-// abortUnprepared lets the decider end a transaction that it was never asked to prepare, so that the others need not wait for the deadline.
+// abortUnprepared lets the decider end a transaction that it has not prepared, so that the others need not wait for the deadline.
+// Another shard takes the decider's word for that, so that a step which still waits there locks nothing.
 func (m *Machine) abortUnprepared(t *turn) (isAborted bool) {
-	if m.decides(t.Txn) && m.header.eraOpened != noTime && t.Txn.Deadline.Sub(m.header.clock) <= MaxLife {
-		t.Verdict, isAborted = groundToAbort(m.hear(t))
+	if !t.Txn.HasDecider() || m.header.eraOpened == noTime || t.Txn.Deadline.Sub(m.header.clock) > MaxLife {
+		return false
 	}
+	words := m.hear(t)
+	if decider := t.Txn.Decider(m.terms); decider != m.shard {
+		words = slices.DeleteFunc(words, func(w heard) bool { return w.from != decider || w.Vote.State != Aborted })
+	}
+	t.Verdict, isAborted = groundToAbort(words)
 	return isAborted
 }
 
@@ -143,6 +155,8 @@ func (m *Machine) conclude(t *turn) {
 		t.Verdict = Verdict{State: Aborted, Cause: CauseDenied}
 	case t.HasAll(t.shards):
 		t.State, t.Revision = Committed, revision
+	case !t.Prepare && m.isAskedToGiveWay(t):
+		t.Verdict = gaveWay
 	}
 }
 

@@ -88,15 +88,18 @@ func TestNoShardPreparesBeforeTheBirth(t *testing.T) {
 
 func TestTheDeciderAbortsOnlyOnAGround(t *testing.T) {
 	b := newestBank(t)
-	stalled, refused := b.payment(10, 0), b.payment(20, 0)
-	b.expect(b.Prepare(b.txn(b.Put(payee, "0"), get(elsewhere)), 1), "prepared")
+	keyed := func(body string, actions ...reference.Action) *reference.Txn {
+		return b.Sign("c1", reference.Txn{Actions: actions, Idempotency: reference.NewIdempotency("key", []byte(body))})
+	}
+	stalled, refused := b.payment(10, 0), keyed("second", b.payment(20, 0).Actions...)
+	b.expect(b.Commit(keyed("first", get(payee))), "committed")
 	against := b.Prepare(refused, 1).Receipt()
 	b.expect(b.Prepare(stalled, 0), "prepared")
 	b.expect(b.Ask(stalled, 0, against, b.Ask(stalled, 1).Receipt()), "prepared")
 
 	b.expect(b.Ask(refused, 0), "unvoted")
-	b.expect(b.Ask(refused, 0, against), "aborted conflict")
-	b.expect(b.Prepare(refused, 0), "aborted conflict")
+	b.expect(b.Ask(refused, 0, against), "aborted idempotency key reused")
+	b.expect(b.Prepare(refused, 0), "aborted idempotency key reused")
 
 	b.Now = stalled.Deadline
 	b.expect(b.Ask(stalled, 0), "aborted late")
@@ -120,7 +123,7 @@ func TestTransactionsOfEarlierRulesEndByTheirVotesAndAreNotRepeated(t *testing.T
 
 	b.Amend(chartertest.Amended(b.Charter, setRules(charter.FifthRules)))
 	b.expect(b.Ask(half, 0, b.Prepare(half, 1).Receipt()), "aborted late")
-	b.expect(b.Commit(b.Sign("c1", body)), "aborted conflict")
+	b.expect(b.Prepare(b.Sign("c1", body), 1), "locked")
 	b.expect(b.Ask(whole, 1, votes...), "committed")
 	b.expect(b.Ask(whole, 0, votes...), "committed")
 	b.expect(b.Commit(b.Sign("c1", body)), "aborted repeated")

@@ -24,15 +24,15 @@
 // Transactions add these. A request whose op is a step has a step in place of its key and write, and what the leader adds in place of a signature.
 //
 //	action     = else op key [value's digest, size: a put] [by floor: an add]
-//	txn        = 'T' client nonce[16] time deadline manner [birth, deciding key: from rules 5 on] [list of consents] idempotency, list of (key field relation number), list of actions
+//	txn        = 'T' client nonce[16] time deadline manner [birth, deciding key, [seniority]: from rules 5 on] [list of consents] idempotency, list of (key field relation number), list of actions
 //	consent    = 'C' client for terms[32] era expires nonce[16] signature[64]
 //	own        = 'A' client time nonce[16] action             the id is the Merkle root over txn and each action's own
 //	step       = shard (0 | 1 txn signature) prepare, list of the actions that have values, list of (result proof)
-//	added      = crowded, list of amounts
+//	added      = contested, list of amounts
 //	verdict    = state cause revision else (fault action) (fault action)
 //	part       = own path signature, list of shards, an op for each [sum's digest, size: an add]    in a version, for the request
 //
-// A step's result has the form 5 id[32] verdict (0 | 1 findings' hash[32]). That of a read which meets a pending write has 6 ahead before its form.
+// A step's result has the form 5 id[32] verdict (0 | 1 findings' hash[32] | 2: it gives way). That of a read which meets a pending write has 6 ahead before its form.
 // From rules 4 on, that of a write which has reached its session has 7 there. That of a step with no transaction has 4 settled, or once the shard has an age, 8 settled age.
 //
 // An entry's digest is the SHA-256 of 'D', its head, and a list that has 0 digest[32] for each read and
@@ -47,12 +47,12 @@
 //
 //	0 the header    point clock charter hash[32] era link (first, next and oldest of the queue) [oldest proposal, and the same of kind 10 [leapt [opened [restored [inherited]]]]]
 //	  the horizon   values versions since late earlier turned: from the fourth rules on, under the key that begins with the byte 1 (expiry.go)
-//	  reservations  rank id deadline firm keys, for each: from the fourth rules on, under the key that begins with the byte 2 (reservations.go)
+//	  reservations  rank id deadline firm keys, for each: under the fourth rules, under the key that begins with the byte 2 (reservations.go)
 //	  the visits    first next leapt: likewise, with the byte 3
 //	  the age       age txns memos sessions values versions forgotten: from the fifth rules on, with the byte 4 (age.go)
 //	  milestones    age clock, for each, less those of the one before: likewise, with the byte 5
 //	  running       the running hash of all versions[32]: likewise, with the byte 15 (running.go)
-//	1 a record      record [mode holders settled: if it is locked]
+//	1 a record      record [mode holders settled [awaited until]: if it is locked]
 //	2 a session     done next swept [latest: if it began under rules 4]
 //	3 a decision    seq fingerprint[8] decision [the rest of the digest[24]: from rules 4 on]
 //	4 a memo        body[16] (decision | 'T' verdict); or 'C', for a consent that is spent
@@ -75,5 +75,5 @@
 //
 // A [Txn] commits in two phases, and nobody need trust its coordinator: each participant votes (prepare.go), and one of them works out
 // the outcome from all their receipts, whoever brings them (decider.go). Before rules 5 each did so for itself (commit.go).
-// Adds share a key, and become versions in order of revision (adds.go).
+// One that meets a lock waits for it (awaited.go). Adds share a key, and become versions in order of revision (adds.go).
 package reference

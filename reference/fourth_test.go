@@ -114,7 +114,11 @@ func TestNoCreditMakesAnUndecidedShortfallFalse(t *testing.T) {
 		b.expect(b.Prepare(short, 0), "prepared short")
 		b.expect(b.Commit(b.payment(-49, reference.NoFloor)), "committed")
 		b.Wait(time.Minute) // which takes a checkpoint
-		b.expect(b.Commit(b.payment(-1, reference.NoFloor)), b.sinceFourth("aborted conflict", "committed"))
+		if overtaking := b.payment(-1, reference.NoFloor); overtaking.HasDecider() {
+			b.expect(b.Prepare(overtaking, 0), "locked")
+		} else {
+			b.expect(b.Commit(overtaking), b.sinceFourth("aborted conflict", "committed"))
+		}
 		b.expect(b.Commit(b.payment(1, 0)), "committed")
 		b.Commit(short)
 		b.expect(b.Commit(b.payment(-50, reference.NoFloor)), "committed")

@@ -139,6 +139,8 @@ type stake struct {
 	item    wire.Hash
 	state   KeyState
 	account *account // nil unless the transaction adds to it
+
+	isUnsure bool // whether its add can be made depends on how others end
 }
 
 // save puts a stake's state back. Only one with the key's account can say how far adds are settled. Any other has given up its lock,
@@ -179,6 +181,9 @@ func (m *Machine) unlock(o *Outcome, k *stake, proposal uint64, number int) {
 		m.state.fail(trie.ErrShape) // only an invented root has such a lock
 		return
 	}
+	if k.state.holders == 1 && k.state.awaitedUntil != 0 {
+		m.noteClosure(o, k.item, &k.state)
+	}
 	k.state.holders--
 	if m.SettlesKeysApart() && number != noNumber {
 		b.unfinished[i].freed.add(number)
@@ -190,14 +195,4 @@ func (m *Machine) unlock(o *Outcome, k *stake, proposal uint64, number int) {
 	if m.header.unsettled = 0; len(b.unfinished) > 0 {
 		m.header.unsettled = b.unfinished[0].Proposal
 	}
-}
-
-// isLocked reports whether a write by itself must wait.
-func (m *Machine) isLocked(key []byte) bool {
-	if !m.HasLocks() {
-		return false
-	}
-	k, err := ParseKeyState(m.state.get(RecordKey(key)))
-	m.state.fail(err)
-	return k.Mode != Free
 }

@@ -26,8 +26,11 @@ func (m *Machine) prepare(t *turn) Status {
 	body := t.Txn.Append(buf[:0])
 	u := Unfinished{m.proposal(), t.Txn.Deadline, wire.Sum(body), false, len(t.stakes), len(body) + t.valueSize(), stakeSet{}}
 	holds, isSure := m.reserve(t, u.Proposal)
-	isFree := isSure && t.mayLock() && (!t.Crowded || m.mayOvertake(t)) && m.books.hasRoomFor(u)
+	isFree := isSure && m.mayLock(t) && !m.isCrowdedOut(t) && m.books.hasRoomFor(u)
 	switch against := m.objection(t, isFree); {
+	case against.Cause == CauseConflict && t.Txn.HasDecider():
+		m.awaitLocks(t)
+		return Locked
 	case against.Cause == CauseConflict && t.Txn.Patient && !m.mustGiveWay(t.Txn, m.state.getLong):
 		m.keepReservation(t)
 		return Locked
@@ -73,9 +76,9 @@ func (m *Machine) objection(t *turn, isFree bool) Verdict {
 	return Verdict{}
 }
 
-func (t *turn) mayLock() bool {
+func (m *Machine) mayLock(t *turn) bool {
 	for i := range t.stakes {
-		if k := &t.stakes[i]; !k.state.Mode.Admits(k.Mode) || k.state.holders >= MaxHolders {
+		if k := &t.stakes[i]; !k.state.Mode.Admits(k.Mode) || k.state.holders >= MaxHolders || m.isTaken(t.outcome, k.item, &k.state, k.Mode) {
 			return false
 		}
 	}
@@ -123,6 +126,7 @@ func (m *Machine) reserve(t *turn, proposal uint64) (holds []plannedHold, isSure
 			a := &Action{Else: a.Else, By: a.By, Floor: a.floorIn(m.terms)}
 			switch fault, isSure := k.account.judge(&k.state.Record, a); {
 			case !isSure:
+				k.isUnsure = true
 				return nil, false
 			case fault != NoFault:
 				isGuarded := fault == Short && m.terms.Rules() >= charter.FourthRules

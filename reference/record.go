@@ -76,6 +76,8 @@ type KeyState struct {
 	Mode    Mode
 	Settled Time // while it is pending, the revision through which its versions are complete
 	holders uint32
+
+	awaitedUntil Time // or 0 (awaited.go)
 }
 
 // IsPending reports whether a transaction may yet write the key at a revision that has already passed.
@@ -89,6 +91,9 @@ func (k *KeyState) append(b []byte) []byte {
 	if k.holders > 0 {
 		b = wire.AppendUint(wire.AppendUint(append(b, byte(k.Mode)), k.holders), k.Settled)
 	}
+	if k.holders > 0 && k.awaitedUntil != 0 {
+		b = wire.AppendUint(b, k.awaitedUntil)
+	}
 	return b
 }
 
@@ -100,6 +105,9 @@ func ParseKeyState(value []byte) (k KeyState, err error) {
 	r := wire.NewReader(value)
 	if k.Read(r); len(r.Rest()) > 0 {
 		k.Mode, k.holders, k.Settled = Mode(r.UintBelow(uint64(Exclusive)+1)), r.Uint32(), Time(r.UintBelow(EndOfTime))
+	}
+	if len(r.Rest()) > 0 {
+		k.awaitedUntil = Time(r.Uint())
 	}
 	if r.Done() != nil {
 		return KeyState{}, fmt.Errorf("record: %w", r.Err())

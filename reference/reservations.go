@@ -9,7 +9,9 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// The leader keeps the queue for locks, and says when a request would overtake another. From the fourth rules on, a request that is told to wait
+// This file only replays the rules before the fifth, whose way to wait is in awaited.go.
+//
+// The leader keeps the queue for locks, and says when a request would overtake another. Under the fourth rules, a request that is told to wait
 // leaves a reservation until it is done or its deadline passes. A patient transaction is turned back on the leader's word only if one of those bears it out.
 //
 // Attack: a client keeps a shared lock for ever, by taking each before the last has ended. Defence: nobody joins a lock for which another waits.
@@ -89,7 +91,7 @@ func (m *Machine) reservationOf(t *Txn) reservation {
 	return r
 }
 
-func (m *Machine) mayReserve(t *Txn) bool { return t.Patient && m.terms.Rules() >= charter.FourthRules }
+func (m *Machine) mayReserve(t *Txn) bool { return t.Patient && m.terms.Rules() == charter.FourthRules }
 
 // keepReservation has a transaction's follow its state. A senior keeps its own while it holds its locks, so that others still give way.
 func (m *Machine) keepReservation(t *turn) {
@@ -100,10 +102,8 @@ func (m *Machine) keepReservation(t *turn) {
 
 // reserveFor takes a write that must wait for a lock.
 func (m *Machine) reserveFor(w write) {
-	if m.terms.Rules() >= charter.FourthRules && m.terms.May(w.Client, charter.Create, w.Key) {
-		key, deadline := newReservedKey(w.Key, Exclusive), m.header.clock+Time(MaxLife)
-		m.setReservation(reservation{junior, uint64(key), deadline, uint64(m.terms.Member(w.Client).Firm), []reservedKey{key}}, true)
-	}
+	key, deadline := newReservedKey(w.Key, Exclusive), m.header.clock+Time(MaxLife)
+	m.setReservation(reservation{junior, uint64(key), deadline, uint64(m.terms.Member(w.Client).Firm), []reservedKey{key}}, true)
 }
 
 func (m *Machine) setReservation(own reservation, isDue bool) {
@@ -144,9 +144,9 @@ func (m *Machine) mustGiveWay(t *Txn, get func(wire.Hash) []byte) bool {
 	return hasSenior && !t.Stubborn && (t.AtOnce || t.Shards(m.terms)[0] != m.shard)
 }
 
-// MustGiveWay reports whether a patient transaction would now be aborted rather than wait.
-func (m *Machine) MustGiveWay(t *Txn) bool {
-	return m.terms.Is(t.Client, charter.Client) && m.mustGiveWay(t, m.state.peekLong)
+// isCrowdedOut reports whether a transaction is turned back on its leader's word.
+func (m *Machine) isCrowdedOut(t *turn) bool {
+	return t.Contested && !t.Txn.HasDecider() && !m.mayOvertake(t)
 }
 
 // mayOvertake reports whether a transaction may take locks for which its leader says that another waits.

@@ -17,7 +17,7 @@ func (b bank) patient(isAtOnce bool, actions ...reference.Action) *reference.Txn
 // prepareCrowded has a leader say that others wait for a transaction's keys.
 func (b bank) prepareCrowded(t *reference.Txn, s charter.Shard) evidencetest.Voted {
 	c := b.Preparation(t, s)
-	c.Step.Crowded = true
+	c.Step.Contested = true
 	return b.Step(c)
 }
 
@@ -25,7 +25,7 @@ func (b bank) prepareCrowded(t *reference.Txn, s charter.Shard) evidencetest.Vot
 func TestOnlyWhoMayHoldLocksElsewhereGivesWayToAReservation(t *testing.T) {
 	underRules(t, func(b bank, _ bool) {
 		senior, reader := b.patient(true, get(payer), b.Put(payee, "0")), b.patient(true, get(payer), get(payee))
-		if b.Charter.Rules() < charter.FourthRules {
+		if b.Charter.Rules() != charter.FourthRules {
 			b.expect(b.Prepare(reader, 1), "unsigned")
 			return
 		}
@@ -42,7 +42,7 @@ func TestOnlyWhoMayHoldLocksElsewhereGivesWayToAReservation(t *testing.T) {
 // H1502.
 func TestALeaderTurnsNoPatientTransactionBackOnceAReservationHasEnded(t *testing.T) {
 	underRules(t, func(b bank, _ bool) {
-		if b.Charter.Rules() < charter.FourthRules {
+		if b.Charter.Rules() != charter.FourthRules {
 			return
 		}
 		b.expect(b.Commit(b.patient(true, get(payer), get(payee))), "committed")

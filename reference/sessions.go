@@ -62,8 +62,7 @@ func (m *Machine) once(w write) decision {
 		return decision{status: OldEra}
 	case w.Era > m.header.era:
 		return decision{status: Busy}
-	case m.isLocked(w.Key):
-		m.reserveFor(w)
+	case m.mustWait(w):
 		return decision{status: Locked}
 	}
 	if s.isNew() && !m.admitSession(w) {

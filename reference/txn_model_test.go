@@ -51,7 +51,7 @@ func (g *tangle) data() string {
 }
 
 func (g *tangle) begin(*rapid.T) {
-	t := reference.Txn{Patient: among(g, false, true)}
+	t := reference.Txn{Patient: among(g, false, true) && g.Charter.Rules() < charter.FifthRules}
 	for range among(g, 0, 0, 1, 2) {
 		t.If = append(t.If, reference.Comparison{
 			Key: []byte(among(g, txnKeys...)), Field: among(g, reference.FieldVersion, reference.FieldCreated, reference.FieldRevision),
@@ -80,7 +80,12 @@ func (g *tangle) step(*rapid.T) {
 	}
 	a, s := among(g, g.attempts[max(0, len(g.attempts)-6):]...), among[charter.Shard](g, 0, 1, 2)
 	receipts := slices.DeleteFunc(slices.Clone(among(g, a, a, a, among(g, g.attempts...)).receipts), func(reference.Receipt) bool { return among(g, false, false, false, true) })
-	g.note(a, among(g, g.Prepare, g.Ask)(a.Txn, s, receipts...))
+	contest := func(t *reference.Txn, s charter.Shard, receipts ...reference.Receipt) evidencetest.Voted {
+		q := t.Ask(t.Client, s, receipts...)
+		q.Step.Contested = true
+		return g.Step(referencetest.Call{Request: q})
+	}
+	g.note(a, among(g, g.Prepare, g.Ask, g.Prepare, g.Ask, contest)(a.Txn, s, receipts...))
 }
 
 func (g *tangle) note(a *attempt, v evidencetest.Voted) {

@@ -130,27 +130,38 @@ func (v *Verdict) read(r *wire.Reader) {
 type Vote struct {
 	Txn wire.Hash // the id
 	Verdict
+	// GivesWay asks the decider to abort a transaction that is prepared here, since another waits for its locks (awaited.go).
+	GivesWay bool
 	// Found is the hash of the findings, or zero if there are none.
 	Found wire.Hash
 	// Findings travel beside the result, so that other shards do not see them.
 	Findings Findings
 }
 
+// The byte after a vote's verdict is 0, or one of these.
+const voteFinds, voteGivesWay = 1, 2
+
 func (v *Vote) append(b []byte) []byte {
 	b = v.Verdict.append(append(b, v.Txn[:]...))
-	if b = wire.AppendBool(b, v.Found != wire.Hash{}); v.Found == (wire.Hash{}) {
-		return b
+	switch {
+	case v.GivesWay:
+		return append(b, voteGivesWay)
+	case v.Found != wire.Hash{}:
+		return append(append(b, voteFinds), v.Found[:]...)
 	}
-	return append(b, v.Found[:]...)
+	return append(b, 0)
 }
 
 func (v *Vote) read(r *wire.Reader) {
 	v.Txn = r.Hash()
-	if v.Verdict.read(r); !r.Bool() {
-		return
-	}
-	if v.Found = r.Hash(); v.Found == (wire.Hash{}) {
-		r.Fail("findings with no hash")
+	v.Verdict.read(r)
+	switch r.UintBelow(voteGivesWay + 1) {
+	case voteGivesWay:
+		v.GivesWay = true
+	case voteFinds:
+		if v.Found = r.Hash(); v.Found == (wire.Hash{}) {
+			r.Fail("findings with no hash")
+		}
 	}
 }
 

@@ -23,6 +23,7 @@ type courier struct {
 	number  uint64                // of the last errand
 	bytes   int                   // under way
 	probing int                   // likewise, to shards that do not answer
+	hasNews bool                  // an errand has been queued since the last dispatch
 
 	debtors []charter.ID    // the clients for whose transactions errands have waited long
 	sought  []charter.Shard // see [Server.TakeSought]
@@ -71,7 +72,7 @@ func (c *courier) lane(s charter.Shard) *lane {
 func (c *courier) queue(e *errand, now time.Duration) {
 	l := c.lane(e.request.Step.Shard)
 	at := sort.Search(len(l.waiting), func(i int) bool { return l.waiting[i].order > e.order })
-	e.since, l.waiting = now, slices.Insert(l.waiting, at, e)
+	e.since, l.waiting, c.hasNews = now, slices.Insert(l.waiting, at, e), true
 	if !l.isBusy {
 		l.isBusy, c.busy = true, append(c.busy, l)
 	}
@@ -109,6 +110,13 @@ func (s *Server) TickErrands() {
 		return !l.isBusy
 	})
 	s.dispatch()
+}
+
+// SendErrands follows the steps of the Members, so that what they have posted waits for no tick.
+func (s *Server) SendErrands() {
+	if s.courier.hasNews {
+		s.dispatch()
+	}
 }
 
 // takeBackLate queues again the errands that have had no answer in time. They go last, so that one which can never be answered keeps no other back.
@@ -171,6 +179,7 @@ func (c *courier) next() (first *lane) {
 // dispatch sends as many errands as there is room for.
 func (s *Server) dispatch() {
 	c := &s.courier
+	c.hasNews = false
 	for l := c.next(); l != nil; l = c.next() {
 		e := l.waiting[0]
 		l.waiting[0], l.waiting = nil, l.waiting[1:]
@@ -204,6 +213,6 @@ func (s *Server) hearReply(p reference.Receipt) {
 	l.misses = 0
 	l.release(e)
 	p.Result, p.Proof = slices.Clone(p.Result), slices.Clone(p.Proof) // or it would keep its whole frame
-	c.end(e, &reply{result.Vote.Verdict, result.Era, p})
+	c.end(e, &reply{result.Vote, result.Era, p})
 	s.dispatch()
 }

@@ -1,7 +1,10 @@
 package member
 
 import (
+	"cmp"
+	"maps"
 	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -9,20 +12,26 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A lobby is where a leader keeps the writes and the patient transactions that wait for a lock. It orders each again once its keys
-// are free, and lets nothing overtake it on a key meanwhile, so none starves. It is outside the ledger, and only time depends on it.
+// A lobby is a leader's lock queue. It keeps the writes and transactions that wait for a lock, oldest first, and orders each again once
+// its keys are free. Meanwhile it has those in the way give way (holders.go). It is outside the ledger, and only time depends on it.
 //
-// A call that a follower forwards, or that comes a second time, is always ordered. Its caller so gets a receipt
-// that says Locked, and a leader cannot hide behind a lock that does not exist.
+// An attempt that is aborted keeps its place for a few rounds. Otherwise a younger one would take its key, give way to the next attempt, and so on.
+//
+// A call that a follower forwards is always ordered. Its caller so gets a receipt that says Locked, and a leader cannot hide
+// behind a lock that does not exist.
 type lobby struct {
 	m       *Member
-	waiters []*waiter // in order of arrival
+	waiters []*waiter // by rank, as of the last review
 	byName  map[waiterName]*waiter
-	wanted  map[string]bool // the keys of those that must still wait
+	kept    map[claimant]*waiter        // the places of aborted attempts, which have no call
+	newest  map[claimant]reference.Time // the deadline of each retry's newest attempt, until that has passed
+	wanted  map[string]*demand          // the keys of those that must still wait
 	bytes   int
+	holders lockHolders
 
-	ready []call // these go first in the next entry
-	steps int    // the bytes of those in the entry that is being gathered
+	ready   []call // these go first in the next entry
+	entries uint64 // that have run
+	steps   int    // the bytes of those in the entry that is being gathered
 }
 
 type waiterName struct {
@@ -32,28 +41,26 @@ type waiterName struct {
 
 type waiter struct {
 	call
-	name     waiterName
-	needs    []reference.Need
-	isReady  bool
-	givesWay bool // it is ready before its turn, so as to be aborted
-	// wasTurnedBack says that it went, and was Locked all the same: by a floor or a ceiling, and not by the mode of a lock.
-	wasTurnedBack bool
+	claim
+	name       waiterName
+	isReady    bool
+	isKeptOut  bool          // by a lock, at the last review
+	goesIn     uint64        // the number of the entry that last had it
+	isMoot     bool          // the shard has voted on its transaction
+	restsUntil time.Duration // after it was turned back, unless a transaction ends. A place is kept until then
+}
+
+func (w *waiter) is(c call) bool { return c.Call == w.Call }
+
+// A demand is what those that must still wait want of one key.
+type demand struct {
+	mode    reference.Mode // of them all
+	first   *waiter
+	blocked []*waiter // of those whom the key's own lock keeps out, each firm's first
 }
 
 func newLobby(m *Member) lobby {
-	return lobby{m: m, byName: map[waiterName]*waiter{}, wanted: map[string]bool{}}
-}
-
-// needsOf returns the locks that a request must get past.
-func (y *lobby) needsOf(q *reference.Request) []reference.Need {
-	switch {
-	case q.IsRead():
-	case q.Step == nil:
-		return []reference.Need{{Key: q.Key, Mode: reference.Exclusive}}
-	case q.Step.Prepare && q.Step.Txn != nil:
-		return q.Step.Txn.Needs(y.m.srv.Checker.Charter(), y.m.shard)
-	}
-	return nil
+	return lobby{m: m, byName: map[waiterName]*waiter{}, kept: map[claimant]*waiter{}, newest: map[claimant]reference.Time{}, wanted: map[string]*demand{}, holders: lockHolders{m: m}}
 }
 
 // pop returns the next call that is ready, if its value fits.
@@ -74,12 +81,7 @@ func (y *lobby) admit(c call) (q reference.Request, goes bool) {
 	if y.m.mayNotOrder(&q) { // its client sends it again
 		return q, false
 	}
-	isCrowded := len(y.wanted) > 0 && slices.ContainsFunc(y.needsOf(&q), func(n reference.Need) bool { return y.wanted[string(n.Key)] })
-	if isCrowded && y.hasTurn(c) {
-		isCrowded = false
-	}
-	mayWait := isCrowded && c.from.Member == q.Client && (q.Step == nil || q.Step.Txn.Patient && !q.Step.Txn.AtOnce && !y.mustGiveWay(q.Step))
-	if mayWait && y.park(c, q.Digest()) {
+	if len(y.wanted) > 0 && !y.letsPass(c) {
 		return q, false
 	}
 	if q.Step == nil {
@@ -90,19 +92,61 @@ func (y *lobby) admit(c call) (q reference.Request, goes bool) {
 		return q, false
 	}
 	step := *q.Step // an earlier entry may have the same one
-	step.Crowded, step.Amounts, q.Step = isCrowded, y.amountsFor(q.Step), &step
+	step.Contested, step.Amounts, q.Step = y.holders.mustGiveWay(q.Step), y.amountsFor(q.Step), &step
 	return q, true
 }
 
-// hasTurn reports whether a call has waited, and only later ones want its keys.
-func (y *lobby) hasTurn(c call) bool {
-	w := y.byName[waiterName{c.Request.Digest(), c.from}]
-	return w != nil && w.isReady && !w.givesWay
+// letsPass reports whether a call may go into the entry, and otherwise takes it over. It must not get a key for which an older one waits.
+// If that one is kept out of another key, both go, the older first, so that the shard says why the younger waits.
+func (y *lobby) letsPass(c call) bool {
+	own := y.holders.claimOf(&c.Request)
+	if len(own.needs) == 0 || y.m.copy.Records() == nil {
+		return true
+	}
+	request := c.Request.Digest()
+	if w := y.byName[waiterName{request, c.from}]; w != nil && w.isReady {
+		w.goesIn = y.entries + 1
+		return true
+	} else if w != nil {
+		own = w.claim
+	}
+	switch older := y.ahead(&own); {
+	case older == nil, older.goesIn > y.entries, slices.ContainsFunc(own.needs, func(n reference.Need) bool { return y.look(n).keepsOut }):
+		return true
+	case older.isKeptOut && (!older.isReady || slices.ContainsFunc(y.ready, older.is)):
+		y.release(older)
+		y.ready = append(y.ready, c)
+	case c.from.Member != c.Request.Client:
+		return true
+	default:
+		y.park(c, request)
+	}
+	return false
 }
 
-func (y *lobby) mustGiveWay(s *reference.Step) bool {
+// ahead returns an older call that must still wait, and wants one of the same keys in a way that they cannot share, or nil.
+func (y *lobby) ahead(c *claim) *waiter {
+	for _, n := range c.needs {
+		if d := y.wanted[string(n.Key)]; d != nil && !d.mode.Admits(n.Mode) && y.holders.byRank(&d.first.claim, c) < 0 {
+			return d.first
+		}
+	}
+	return nil
+}
+
+// A sight is how a key's lock stands to a need.
+type sight struct {
+	keepsOut  bool
+	lacksMark bool // the ledger does not show that anyone waits for it
+	isStalled bool
+}
+
+func (y *lobby) look(n reference.Need) sight {
 	records := y.m.copy.Records()
-	return s != nil && records != nil && records.MustGiveWay(s.Txn)
+	k, err := records.KeyState(n.Key)
+	now := max(records.Clock(), y.m.srv.lastLatest)
+	keepsOut := err != nil || !k.Mode.Admits(n.Mode) || k.IsClosed(now)
+	return sight{keepsOut, keepsOut && !k.IsAwaited(now), keepsOut && k.IsStalled(now)}
 }
 
 func (y *lobby) amountsFor(s *reference.Step) (amounts [][]byte) {
@@ -114,122 +158,234 @@ func (y *lobby) amountsFor(s *reference.Step) (amounts [][]byte) {
 	return amounts
 }
 
-// park has a call wait, and reports whether it is new here. If there is no room for it, its client sends it again.
-func (y *lobby) park(c call, request wire.Hash) (isNew bool) {
+// park has a call wait. It returns nil if there is no room for it, and its client then sends it again.
+func (y *lobby) park(c call, request wire.Hash) *waiter {
 	name := waiterName{request, c.from}
 	if w := y.byName[name]; w != nil {
 		w.at = max(w.at, c.at)
-		return false
+		return w
 	}
 	if len(y.waiters) >= lobbyCalls || y.bytes >= lobbyBytes || y.m.srv.parked >= serverLobbyBytes {
-		return false
+		return nil
 	}
-	w := &waiter{call: c, name: name, needs: y.needsOf(&c.Request)}
+	w := &waiter{call: c, claim: y.claimOf(&c.Request), name: name}
 	y.waiters, y.byName[name] = append(y.waiters, w), w
 	y.count(c.Size())
-	y.want(w)
-	return true
+	return w
 }
 
 func (y *lobby) count(bytes int) { y.bytes, y.m.srv.parked = y.bytes+bytes, y.m.srv.parked+bytes }
 
-func (y *lobby) want(w *waiter) {
-	for _, n := range w.needs {
-		y.wanted[string(n.Key)] = true
-	}
-}
-
 // ran takes the outcome of an entry that the leader has just appended.
 func (y *lobby) ran(p *pending) {
 	y.steps = 0
-	hasChanged, hasReserved := len(p.outcome.Finished) > 0, false
+	y.entries++
+	hasEnded, hasChanged := false, false
 	for i, from := range p.callers {
-		result := &p.outcome.Results[i]
-		w, step := y.byName[waiterName{result.Request, from}], p.entry.Requests[i].Step
-		hasReserved = hasReserved || step != nil && step.Prepare && step.Txn != nil && step.Txn.AtOnce
+		q, result := &p.entry.Requests[i], &p.outcome.Results[i]
+		w := y.byName[waiterName{result.Request, from}]
+		if result.Vote != nil {
+			y.noteVote(q, result.Vote, w)
+			hasEnded = hasEnded || result.Vote.IsDecided()
+		}
 		switch {
-		case w != nil && result.Status == reference.Locked:
-			w.isReady, w.givesWay, w.wasTurnedBack = false, false, w.wasTurnedBack || w.isReady
-			y.want(w)
+		case result.Status == reference.Locked:
+			y.turnedBack(call{Call: &frame.Call{Request: *q, Value: p.entry.Values[i]}, from: from, at: y.m.srv.Now()}, result.Request)
+			hasChanged = true
 		case w != nil:
 			delete(y.byName, w.name)
 			hasChanged = true
-		case result.Status == reference.Locked:
-			y.park(call{Call: &frame.Call{Request: p.entry.Requests[i], Value: p.entry.Values[i]}, from: from, at: y.m.srv.Now()}, result.Request)
 		}
 	}
-	if hasChanged {
+	if len(y.waiters) > 0 && (y.releaseVoted(p.outcome, hasEnded) || hasEnded || hasChanged) {
 		y.review()
-	}
-	if hasReserved {
-		y.clearTheWay()
 	}
 }
 
-// clearTheWay makes ready the calls that may no longer wait, since their keys have been reserved for a transaction that may be waiting for them.
-func (y *lobby) clearTheWay() {
+// noteVote takes the shard's answer to a step, which may have waited.
+func (y *lobby) noteVote(q *reference.Request, v *reference.Vote, w *waiter) {
+	var c *claim
+	if w != nil {
+		c = &w.claim
+	}
+	switch {
+	case v.IsDecided():
+		c = cmp.Or(y.holders.remove(v.Txn), c)
+		if mayRetry := v.Cause == reference.CauseConflict || v.Cause == reference.CauseLate && len(y.waiters) > 0; mayRetry && c != nil {
+			y.keepPlace(*c)
+		}
+	case v.State != reference.Prepared || !q.Step.Prepare || !q.Step.Txn.HasDecider():
+	case c != nil:
+		y.holders.add(*c)
+	default:
+		y.holders.add(y.claimOf(q))
+	}
+}
+
+// keepPlace keeps that of an attempt, unless the next has come already.
+func (y *lobby) keepPlace(c claim) {
 	for _, w := range y.waiters {
-		if !w.isReady && y.mustGiveWay(w.Request.Step) {
-			w.isReady, w.givesWay, y.ready = true, true, append(y.ready, w.call)
+		if w.claimant == c.claimant {
+			w.arrived, w.held = min(w.arrived, c.arrived), max(w.held, c.held)
 		}
 	}
+	if len(y.waiters) >= lobbyCalls || y.newest[c.claimant] > c.txn.Deadline || y.kept[c.claimant] != nil {
+		return
+	}
+	w := &waiter{claim: c, restsUntil: y.m.srv.Now() + keptRounds*y.holders.round}
+	y.waiters, y.kept[c.claimant] = append(y.waiters, w), w
+}
+
+// claimOf returns that of a request that is new here, which takes over any place that is kept for it.
+func (y *lobby) claimOf(q *reference.Request) claim {
+	c := y.holders.claimOf(q)
+	if c.txn == nil || c.txn.Seniority == 0 {
+		return c
+	}
+	y.newest[c.claimant] = max(y.newest[c.claimant], min(c.txn.Deadline, c.arrived+reference.Time(reference.MaxLife)))
+	if place := y.kept[c.claimant]; place != nil && c.txn.ID() != place.txn.ID() {
+		c.arrived, c.held = place.arrived, place.held
+		delete(y.kept, c.claimant)
+	}
+	return c
+}
+
+func (y *lobby) turnedBack(c call, request wire.Hash) {
+	if w := y.byName[waiterName{request, c.from}]; w != nil && w.isReady { // its client has not sent it again
+		c.at, w.restsUntil = w.at, y.m.srv.Now()+turnedBackFor
+	}
+	if w := y.park(c, request); w != nil {
+		y.ready = slices.DeleteFunc(y.ready, w.is)
+		w.isReady = false
+	}
+}
+
+// releaseVoted lets go the steps on whose transactions the shard has voted by now, as they need only hear that. It reports whether there were any.
+func (y *lobby) releaseVoted(o *reference.Outcome, endsRests bool) (hasReleased bool) {
+	voted := map[wire.Hash]bool{}
+	for i := range o.Results {
+		if v := o.Results[i].Vote; v != nil && v.State != reference.Unvoted {
+			voted[v.Txn] = true
+		}
+	}
+	for _, w := range y.waiters {
+		if w.Call == nil {
+			continue
+		}
+		if endsRests {
+			w.restsUntil = 0
+		}
+		if w.txn != nil && !w.isReady && y.byName[w.name] == w && voted[w.txn.ID()] {
+			w.isMoot, hasReleased = true, true
+		}
+	}
+	return hasReleased
+}
+
+func (y *lobby) tick() {
+	maps.DeleteFunc(y.newest, func(_ claimant, deadline reference.Time) bool { return deadline < y.m.srv.lastLatest })
+	y.review()
 }
 
 // review drops the calls that are done or that their clients no longer repeat, and makes ready those that can go.
 func (y *lobby) review() {
-	if len(y.waiters) == 0 {
-		return
-	}
+	now := y.m.srv.Now()
 	clear(y.wanted)
-	taken := map[string]reference.Mode{}
 	y.waiters = slices.DeleteFunc(y.waiters, func(w *waiter) bool {
-		if y.byName[w.name] == w && y.m.srv.Now()-w.at > lobbyFor {
+		if w.Call == nil {
+			if y.kept[w.claimant] == w && now >= w.restsUntil {
+				delete(y.kept, w.claimant)
+			}
+			return y.kept[w.claimant] != w
+		}
+		if y.byName[w.name] == w && now-w.at > lobbyFor {
 			delete(y.byName, w.name)
 		}
-		switch {
-		case y.byName[w.name] != w:
+		isGone := y.byName[w.name] != w
+		if isGone {
 			y.count(-w.Size())
-			return true
-		case w.isReady:
-		case y.mayGo(w, taken):
-			w.isReady, y.ready = true, append(y.ready, w.call)
-		default:
-			y.want(w)
 		}
-		for _, n := range w.needs {
-			taken[string(n.Key)] |= n.Mode
-		}
-		return false
+		return isGone
 	})
-	for _, w := range y.waiters {
-		if w.wasTurnedBack { // or new adds would go with it each time, and turn it back the next
-			y.want(w)
+	if len(y.waiters) > 0 {
+		slices.SortStableFunc(y.waiters, func(a, b *waiter) int { return y.holders.byRank(&a.claim, &b.claim) })
+		taken := map[string]reference.Mode{}
+		for _, w := range y.waiters {
+			y.consider(w, taken, now)
+		}
+	}
+	y.holders.press(y.wanted)
+}
+
+// consider makes a call ready if it can get its keys, or has lapsed, or is the first to wait for a lock that it must yet mark.
+// Taken has the keys of the older ones that can get theirs.
+func (y *lobby) consider(w *waiter, taken map[string]reference.Mode, now time.Duration) {
+	if w.Call == nil {
+		y.holdPlace(w)
+		return
+	}
+	w.isKeptOut = false
+	if y.m.copy.Records() == nil || w.isMoot || w.txn != nil && w.txn.Deadline < y.m.srv.lastLatest {
+		y.release(w)
+		y.holdPlace(w)
+		return
+	}
+	isRested := now >= w.restsUntil
+	waits, mustMark := y.ahead(&w.claim) != nil || !isRested, false
+	sights := make([]sight, len(w.needs))
+	for i, n := range w.needs {
+		sights[i] = y.look(n)
+		w.isKeptOut = w.isKeptOut || sights[i].keepsOut
+		waits = waits || sights[i].keepsOut || !taken[string(n.Key)].Admits(n.Mode)
+		mustMark = mustMark || sights[i].lacksMark && y.wanted[string(n.Key)] == nil
+	}
+	if !waits || mustMark && isRested {
+		y.release(w)
+	}
+	for i, n := range w.needs {
+		switch {
+		case !waits:
+			taken[string(n.Key)] |= n.Mode
+		case !slices.ContainsFunc(sights, func(s sight) bool { return s.isStalled }):
+			y.want(w, n, sights[i].keepsOut)
 		}
 	}
 }
 
-// mayGo reports whether a call's keys are free of locks and of earlier calls, or else its deadline has passed.
-func (y *lobby) mayGo(w *waiter, taken map[string]reference.Mode) bool {
-	records := y.m.copy.Records()
-	if s := w.Request.Step; records == nil || s != nil && s.Txn.Deadline < y.m.leader.entryTime() {
-		return true
+func (y *lobby) holdPlace(w *waiter) {
+	for _, n := range w.needs {
+		y.want(w, n, false)
 	}
-	return !slices.ContainsFunc(w.needs, func(n reference.Need) bool {
-		if y.wanted[string(n.Key)] || !taken[string(n.Key)].Admits(n.Mode) {
-			return true
-		}
-		k, err := records.KeyState(n.Key)
-		return err != nil || !k.Mode.Admits(n.Mode)
-	})
+}
+
+func (y *lobby) release(w *waiter) {
+	if !w.isReady {
+		w.isReady, y.ready = true, append(y.ready, w.call)
+	}
+}
+
+func (y *lobby) want(w *waiter, n reference.Need, isKeptOut bool) {
+	d := y.wanted[string(n.Key)]
+	if d == nil {
+		d = &demand{first: w}
+		y.wanted[string(n.Key)] = d
+	}
+	d.mode |= n.Mode
+	if isKeptOut && !slices.ContainsFunc(d.blocked, func(other *waiter) bool { return other.firm == w.firm }) {
+		d.blocked = append(d.blocked, w)
+	}
 }
 
 // end has every caller that still waits told of the next epoch.
 func (y *lobby) end() {
 	for _, w := range y.waiters {
-		y.m.notify(w.from)
+		if w.Call != nil {
+			y.m.notify(w.from)
+		}
 	}
 	for _, c := range y.ready {
 		y.m.notify(c.from)
 	}
 	y.count(-y.bytes)
+	y.holders.end()
 }

@@ -55,6 +55,9 @@ func (s *Session) await(c *call, p *reference.Result, now time.Duration) {
 		c.shard.move(c, locked)
 		c.lockedAt = now
 	}
+	if c.step != nil {
+		c.step.wait(now)
+	}
 }
 
 func (s *Session) resendLocked(h *shard, now time.Duration) {

@@ -80,6 +80,9 @@ func (g *txnGate) tick(now time.Duration) {
 	g.ended *= 1 - float64(TickEvery)/float64(lately(g.quickest))
 	g.passed = slices.DeleteFunc(g.passed, func(a gated) bool {
 		took := now - a.since
+		if a.hasWaited { // for a lock, which says nothing of the load
+			return true
+		}
 		if !a.isOver && took <= max(longestLife, 8*a.s.latency) {
 			return a.isInOutage(now)
 		}

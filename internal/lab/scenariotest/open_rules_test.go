@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -16,7 +15,6 @@ func addOf(key string) session.Action {
 
 // H1502. The disks are so slow that a payment holds its locks for longer than any attempt lives.
 func TestAWideTransactionIsMadeAmongBusyAccounts(t *testing.T) {
-	knownbug.Open(t, "H1502", "the wide transaction fails")
 	playCarried(t, 24, func(s *wideScene) {
 		var accounts []string
 		var wide session.Txn
@@ -76,7 +74,6 @@ func TestPaymentsGoOnOnceMostClocksAreSetBack(t *testing.T) {
 
 // K23.
 func TestAReaderThatNeverFinishesHoldsUpNoPayment(t *testing.T) {
-	knownbug.Open(t, "K23", "the payment waited")
 	playCarried(t, 2, func(s *wideScene) {
 		s.openAccounts("10", debtor, creditor)
 		read := s.signed(reference.Txn{Actions: []reference.Action{{Op: reference.Get, Key: []byte(debtor)}, {Op: reference.Get, Key: []byte(creditor)}}})

@@ -197,9 +197,9 @@ func (w *world) misuse() {
 	y.isGuarded, y.mayBeMade = true, 1
 	values := []reference.Value{2: reference.NewValue([reference.SaltSize]byte{1}, []byte(y.record+y.annotation))}
 	calls := slices.Clone(w.payments.overheard)
-	for _, isPatient := range []bool{false, true} {
+	for _, seniority := range []time.Duration{0, time.Hour} {
 		t := &reference.Txn{
-			Client: client.ID, Patient: isPatient, Deadline: reference.TimeOf(dawn.Add(w.now + pick(w, w.upTo(2*time.Second), w.upTo(2*time.Second), time.Hour))),
+			Client: client.ID, Seniority: seniority, Deadline: reference.TimeOf(dawn.Add(w.now + pick(w, w.upTo(2*time.Second), w.upTo(2*time.Second), time.Hour))),
 			If: []reference.Comparison{{Key: []byte(y.record), Field: reference.FieldCreated}},
 			Actions: []reference.Action{
 				{Op: reference.Add, Key: w.account(y.from), By: -y.amount},

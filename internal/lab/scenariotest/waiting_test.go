@@ -2,13 +2,13 @@ package scenariotest
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -54,7 +54,7 @@ func (s *scene) keepPaying(slowest time.Duration) {
 	s.Wait(second)
 }
 
-// H1502. Payments that are tried again take their shards in turn, and so deadlock with it unless they give way.
+// H1502. Payments deadlock with it unless they give way.
 func TestAWideTransactionIsMadeAmongBusyAccountsOnDistantMachines(t *testing.T) {
 	play(t, distant, func(s *scene) {
 		s.keepPaying(3 * second)
@@ -95,20 +95,21 @@ func TestRivalWideTransactionsAreAllMade(t *testing.T) {
 }
 
 // H1502. The wide transaction's client dies while it waits at every shard.
-func TestReservationsEndSoonAfterTheirClient(t *testing.T) {
+func TestAWaitEndsSoonAfterItsClient(t *testing.T) {
 	play(t, distant, func(s *scene) {
 		s.keepPaying(4 * second)
-		s.beginTxn(s.onEveryAccount(session.Action{Kind: reference.Get}))
-		hasReserved := false
-		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
-			if requests, ok := f.(*frame.Requests); ok {
-				for _, c := range requests.Calls {
-					hasReserved = hasReserved || c.Request.Step != nil && c.Request.Step.Txn != nil && c.Request.Step.Txn.AtOnce
+		wide := s.onEveryAccount(session.Action{Kind: reference.Put, Value: []byte("0")})
+		s.beginTxn(wide)
+		waits := false
+		s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
+			if replies, ok := f.(*frame.Replies); ok && to == alice {
+				for _, r := range replies.Replies {
+					waits = waits || slices.ContainsFunc(r.Answers, func(a frame.Answer) bool { return a.Result.Status == reference.Locked })
 				}
 			}
 			return f
 		})
-		s.await("it asks for reservations", 5*second, func() bool { return hasReserved })
+		s.await("it waits for a lock", 5*second, func() bool { return waits })
 		s.Kill(alice)
 		s.Wait(8 * second)
 	})
@@ -125,7 +126,7 @@ func TestOverlappingLocksKeepNobodyOut(t *testing.T) {
 		}
 		reads := []reference.Action{get(debtor), get(creditor)}
 		s.expectToPass(reference.Txn{Actions: reads}, 0, second, pay)
-		s.expectToPass(reference.Txn{Actions: reads, AtOnce: true}, 1, second, pay)
+		s.expectToPass(reference.Txn{Actions: reads, Seniority: time.Hour}, 1, second, pay)
 		s.expectToPass(reference.Txn{Actions: []reference.Action{credit(debtor, 1), credit(creditor, 1)}}, 0, second, func(c *session.Session, done func(error)) {
 			c.Start(session.Op{Kind: reference.Delete, Key: []byte(debtor), If: true, Expect: 1}, 4*second, func(_ *session.Result, err error) { done(err) })
 		})
@@ -134,7 +135,6 @@ func TestOverlappingLocksKeepNobodyOut(t *testing.T) {
 
 // H3480. Each of Alice's locks outlasts an attempt of Bob's.
 func TestLongOverlappingLocksKeepNoPaymentOut(t *testing.T) {
-	knownbug.Open(t, "H3480", "other transactions held its keys")
 	play(t, sim.Setting{Shards: 2}, func(plain *scene) {
 		s := &wideScene{scene: plain}
 		s.openAccounts("10", debtor, creditor)
@@ -145,11 +145,10 @@ func TestLongOverlappingLocksKeepNoPaymentOut(t *testing.T) {
 	})
 }
 
-// expectToPass has Bob make a call, while Alice keeps preparing copies of a patient transaction on one shard, and finishes none.
+// expectToPass has Bob make a call, while Alice keeps preparing copies of a transaction on one shard, and finishes none.
 func (s *wideScene) expectToPass(t reference.Txn, shard charter.Shard, life time.Duration, call func(*session.Session, func(error))) {
 	s.Helper()
 	hasEnded := false
-	t.Patient = true
 	for round := 0; !hasEnded; round++ {
 		t.Deadline = reference.TimeOf(s.Wall().Add(life))
 		q, _ := s.signed(t).Prepare(s.Charter(), shard, nil)
@@ -180,11 +179,17 @@ func TestWideReadersHaveNoDistantPaymentRefused(t *testing.T) {
 }
 
 // H3342. Transactions that put two keys, as those of an STM do, beside one wide reader.
-func TestAWideReaderHasNoBusyWriterRefused(t *testing.T) {
+func TestAWideReaderHasNoBusyWriterRefused(t *testing.T) { writePairs(t, reference.Get) }
+
+// H3545. The same beside one that writes all keys.
+func TestNoBusyWriterIsRefused(t *testing.T) { writePairs(t, reference.Put) }
+
+func writePairs(t *testing.T, wide reference.Op) {
+
 	play(t, sim.Setting{Shards: 6}, func(s *scene) {
 		var read session.Txn
 		for i := range 12 {
-			read.Then = append(read.Then, session.Action{Kind: reference.Get, Key: []byte("a" + strconv.Itoa(i))})
+			read.Then = append(read.Then, session.Action{Kind: wide, Key: []byte("a" + strconv.Itoa(i))})
 		}
 		s.SetLatency(20 * time.Millisecond)
 		chance, end, running := rand.New(rand.NewPCG(s.seed, 0)), s.Wall().Add(10*second), 0
@@ -210,22 +215,18 @@ func TestAWideReaderHasNoBusyWriterRefused(t *testing.T) {
 	})
 }
 
-// What is left of H3342.
+// H3342.
 func TestWideReadersHaveNoVeryDistantPaymentRefused(t *testing.T) {
-	knownbug.Open(t, "H3342", "payments are refused")
 	play(t, sim.Setting{Shards: 12}, func(s *scene) { s.payAmongWideReaders(140 * time.Millisecond) }, 2, 3)
 }
 
-// H3545. Far more rivals wait than their firm has reservations, so they must take their shards in turn.
-func TestNarrowRivalsTakeTheirShardsInTurn(t *testing.T) {
+// H3545.
+func TestManyNarrowRivalsAreAllMade(t *testing.T) {
 	t.Parallel()
 	playOn(t, sim.Setting{Shards: 2}, func(s *wideScene) {
 		const rivals = 48
-		made, hasWaitedAtOnce := 0, false
-		s.passes = func(_ charter.ID, step *reference.Step) bool {
-			hasWaitedAtOnce = hasWaitedAtOnce || step.Txn != nil && step.Txn.AtOnce
-			return true
-		}
+		s.passes = func(charter.ID, *reference.Step) bool { return true }
+		made := 0
 		s.SetLatency(20 * time.Millisecond)
 		for i := range rivals {
 			txn := session.Txn{Then: []session.Action{{Kind: reference.Put, Key: []byte(s.key(0, i%8))}, {Kind: reference.Put, Key: []byte(s.key(1, i%8))}}}
@@ -235,9 +236,7 @@ func TestNarrowRivalsTakeTheirShardsInTurn(t *testing.T) {
 				}
 			})
 		}
-		if s.await("all are made", 10*second, func() bool { return made == rivals }); hasWaitedAtOnce {
-			s.Error("one has waited at both shards at once")
-		}
+		s.await("all are made", 10*second, func() bool { return made == rivals })
 	})
 }
 
@@ -288,4 +287,95 @@ func (s *scene) payAmongWideReaders(latency time.Duration) {
 	if refused > 0 {
 		s.Errorf("%d of %d payments are refused", refused, made+refused)
 	}
+}
+
+// keepDoing has a client keep some transactions under way, for as long as each is judged to be right.
+func (s *scene) keepDoing(client charter.ID, atOnce int, next func() session.Txn, isRight func(*session.TxnResult, error) bool) {
+	var repeat func(*session.Session)
+	repeat = func(c *session.Session) {
+		c.StartTxn(next(), 10*second, func(r *session.TxnResult, err error) {
+			if isRight(r, err) {
+				repeat(c)
+			}
+		})
+	}
+	for range atOnce {
+		s.Do(client, repeat)
+		s.Wait(moment / 4)
+	}
+}
+
+func transfer(from, to []byte, amount int64) []session.Action {
+	return []session.Action{{Kind: reference.Add, Key: from, By: -amount}, {Kind: reference.Add, Key: to, By: amount, Floor: reference.NoFloor}}
+}
+
+// The times are simulated. A settlement that also reads each balance must wait for the payments that are under way.
+func TestFortyEightBusyAccountsSettleInOneTransaction(t *testing.T) {
+	for _, roundTrip := range []time.Duration{2 * time.Millisecond, 50 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			play(t, sim.Setting{Shards: 24}, func(s *scene) {
+				var open, settle, read session.Txn
+				account := func(i int) []byte { return []byte("acct/" + strconv.Itoa(i)) }
+				for i := range 48 {
+					open.Then = append(open.Then, session.Action{Kind: reference.Put, Key: account(i), Value: []byte("1000000")})
+					read.Then = append(read.Then, session.Action{Kind: reference.Get, Key: account(i)})
+					if i%2 == 1 {
+						settle.Then = append(settle.Then, transfer(account(i-1), account(i), 5)...)
+					}
+				}
+				s.mustCommit(open)
+				s.SetLatency(roundTrip / 2)
+				chance, isOver := rand.New(rand.NewPCG(s.seed, 0)), false
+				s.keepDoing(bob, 24, func() session.Txn {
+					pair := chance.Perm(48)
+					return session.Txn{Then: transfer(account(pair[0]), account(pair[1]), 1)}
+				}, func(_ *session.TxnResult, err error) bool {
+					if err != nil {
+						s.Error("a payment fails:", err)
+					}
+					return !isOver
+				})
+				s.beginTxn(settle)() //nolint:errcheck // it only lets the client learn the latency
+				for limit, txn := range []session.Txn{settle, {Then: slices.Concat(read.Then, settle.Then)}} {
+					s.Wait(4 * roundTrip)
+					began := s.Wall()
+					r, err := s.beginTxn(txn)()
+					took := s.Wall().Sub(began)
+					if s.Log("it takes", took); err != nil || r.Branch != session.Then || took > time.Duration(1+limit)*second/2 {
+						s.Errorf("settlement %d has taken %v: %v", limit, took, err)
+					}
+				}
+				isOver = true
+			})
+		})
+	}
+}
+
+// Whether each debit can be made depends on the credits and debits that are under way.
+func TestAnAccountAtItsFloorIsShortAndNeverRefused(t *testing.T) {
+	play(t, sim.Setting{Shards: 4}, func(s *scene) {
+		poor, rich := []byte(referencetest.Key(s.Charter(), 0, "poor")), []byte(referencetest.Key(s.Charter(), 1, "rich"))
+		s.mustCommit(session.Txn{Then: []session.Action{{Kind: reference.Put, Key: poor, Value: []byte("0")}, {Kind: reference.Put, Key: rich, Value: []byte("1000000")}}})
+		s.SetLatency(20 * time.Millisecond)
+		end, records, branches := s.Wall().Add(6*second), 0, map[session.Branch]int{}
+		pay := func(client charter.ID, atOnce int, from, to []byte) {
+			s.keepDoing(client, atOnce, func() session.Txn {
+				records++
+				record := []byte("paid/" + strconv.Itoa(records))
+				return session.Txn{If: []session.Compare{{Key: record}}, Then: append(transfer(from, to, 10), session.Action{Kind: reference.Put, Key: record})}
+			}, func(r *session.TxnResult, err error) bool {
+				if err != nil {
+					s.Fatal(err)
+				}
+				branches[r.Branch]++
+				return s.Wall().Before(end)
+			})
+		}
+		pay(alice, 30, poor, rich)
+		pay(bob, 10, rich, poor)
+		s.await("all have ended", 16*second, func() bool { return branches[session.Then]+branches[session.Short] == records })
+		if s.Log(branches); branches[session.Then] == 0 || branches[session.Short] == 0 {
+			s.Error("the account was not at its floor")
+		}
+	})
 }
