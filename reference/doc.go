@@ -59,8 +59,8 @@
 //	5 the queue     time, and the key of a memo
 //	6 a transaction verdict proposal [who has voted, or else who shares its doubt[16]: if it is prepared [its era then: at the decider]]
 //	7 unfinished    for each transaction that holds locks: proposal deadline body[32] decided locks bytes
-//	8 an account    salt[16] amount, and for each add under way: proposal (revision - proposal) low high floor (decided | 2 ceiling)
-//	9 a waiting add part
+//	8 an account    salt[16] amount, and for each add under way: proposal (revision - proposal) low high floor (decided | 2 ceiling | 3 next end number)
+//	9 a waiting add [revision: in a run] part
 //	10 kept         id[32] deadline [revision, list of shards: if it is committed]
 //	11 a report     the revision through which another shard is settled
 //	12 a blind sum  what one firm has added to a key that it may not read (blind.go)

@@ -20,7 +20,8 @@ const (
 	MaxLife = 2 * time.Second  // how far ahead of a shard's clock the deadline may be when it prepares
 	Memory  = 10 * time.Second // the least time past the deadline for which a shard remembers the outcome
 
-	MaxHolders    = 4096    // transactions that share the lock on one key
+	MaxHolders    = 4096    // transactions that share the lock on one key. From the fifth rules on, committed adds do not count
+	MaxWaiting    = 1 << 20 // committed adds that wait for their turn on one key
 	MaxUnfinished = 1 << 14 // transactions that hold locks on one shard
 
 	maxActions = 4 * MaxTxnKeys // a get and a write of each key in each branch

@@ -78,7 +78,7 @@ func (m *Machine) objection(t *turn, isFree bool) Verdict {
 
 func (m *Machine) mayLock(t *turn) bool {
 	for i := range t.stakes {
-		if k := &t.stakes[i]; !k.state.Mode.Admits(k.Mode) || k.state.holders >= MaxHolders || m.isTaken(t.outcome, k.item, &k.state, k.Mode) {
+		if k := &t.stakes[i]; !k.state.Mode.Admits(k.Mode) || !m.hasRoom(k) || m.isTaken(t.outcome, k.item, &k.state, k.Mode) {
 			return false
 		}
 	}

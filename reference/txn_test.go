@@ -285,6 +285,41 @@ func TestAddsBehindAStalledOneAreBoundedAndAllApplied(t *testing.T) {
 	}
 }
 
+func TestAnAccountTakesAddsAllThroughItsNeighboursOutage(t *testing.T) {
+	b := newestBank(t)
+	stalled := b.Sign("c1", reference.Txn{DecidingKey: []byte(payee), Actions: b.payment(1, 0).Actions})
+	votes := []reference.Receipt{b.Prepare(stalled, 0).Receipt(), b.Prepare(stalled, 1).Receipt()}
+	b.Pass(time.Second / 2)
+	outcome := b.Ask(stalled, 1, votes...).Receipt()
+	const adds = reference.MaxHolders + 500
+	var last *reference.Txn
+	for i := range adds {
+		b.Pass(10 * time.Millisecond)
+		last = b.txn(evidencetest.Add(payer, int64(3-i%2*4), 0))
+		b.expect(b.Ask(last, 0, b.Prepare(last, 0).Receipt()), "committed")
+	}
+	b.expect(b.Commit(b.txn(evidencetest.Add(payer, -(101+adds), 0))), "committed short")
+	unfinished := slices.Clone(b.Shards[0].Machine.Unfinished())
+	if len(unfinished) > 60 || b.Shards[0].Machine.Settled() > stalled.Deadline {
+		t.Fatalf("%d transactions are unfinished, and the shard is settled through %d", len(unfinished), b.Shards[0].Machine.Settled())
+	}
+	b.Wait(time.Minute)
+	from := len(b.Shards[0].Outcomes)
+	b.Ask(stalled, 0, outcome)
+	for b.Shards[0].Machine.HasLocks() {
+		replayLast(t, b.Shards[0])
+		b.expect(b.Commit(b.txn(credit(payer, 0))), "committed")
+	}
+	b.expectData(payer, fmt.Sprint(99+adds))
+	for _, o := range b.Shards[0].Outcomes[from:] {
+		for _, c := range o.Changes {
+			if c.Record.Revision <= c.Old.Revision {
+				t.Fatal("the versions are out of order")
+			}
+		}
+	}
+}
+
 func TestAProofHasRoomForAShardThatIsFullOfTransactions(t *testing.T) {
 	b := newBank(t)
 	var txns []*reference.Txn
