@@ -121,6 +121,8 @@ func (c *Client) openReceipt(item evidence.Item) (finals []*epoch.Final, read *r
 	switch p := item.(type) {
 	case *evidence.TxnReceipt:
 		_, finals, err = p.Open(c.loop.Checker)
+	case *evidence.Snapshot:
+		finals, err = p.Open(c.loop.Checker)
 	case *evidence.Receipt:
 		finals = []*epoch.Final{{Epoch: p.Epoch, Vouches: *p.Vouches}}
 		if _, err = p.Open(c.loop.Checker); p.Direct {

@@ -85,6 +85,7 @@ func (*ShortBase) tag() byte       { return 'B' }
 func (*LateVouch) tag() byte       { return 'V' }
 func (*Retreat) tag() byte         { return 'T' }
 func (*TxnReceipt) tag() byte      { return 'X' }
+func (*Snapshot) tag() byte        { return 'S' }
 func (*History) tag() byte         { return 'H' }
 func (*ArchivedHistory) tag() byte { return 'Y' }
 func (*Challenge) tag() byte       { return 'C' }
@@ -143,6 +144,7 @@ var itemTypes = []func() Item{
 	func() Item { return new(Receipt) },
 	func() Item { return new(TxnReceipt) },
 	func() Item { return &Receipt{Direct: true} },
+	func() Item { return new(Snapshot) },
 	func() Item { return new(History) },
 	func() Item { return new(ArchivedHistory) },
 	func() Item { return new(LedgerFork) },

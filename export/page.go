@@ -1,99 +1,13 @@
 package export
 
-import (
-	"errors"
-
-	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/epoch"
-	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/reference"
-	"quayside.example/ledgerwatch/wire"
-)
+import "quayside.example/ledgerwatch/evidence"
 
 // MaxPage bounds the encoding of a page.
 const MaxPage = 16 << 20
 
-// A Page is two members' claims about one query, with the rows on which they agree. Each member chooses where its claim ends, and the
-// page ends with the shorter.
-//
-//	page = certified epoch, twice (vouches extract authenticator), list of (version value 0)
-type Page struct {
-	Epoch  *epoch.Certified
-	Claims [2]Claim
-	Rows   []reference.Row
-}
-
-// A Claim has the receipt of the ledger that it names.
-//
-// Attack: two members agree on a false claim about a ledger that they have made up, so nobody can refute it.
-// Defence: it counts only with that ledger's receipt, so the third member has the ledger too.
-type Claim struct {
-	evidence.Claim
-	Receipt *epoch.Vouches
-}
-
-// NewClaim returns the unsigned claim of an extract, on the ledger of a receipt.
-func NewClaim(receipt *epoch.Vouches, q *reference.Query, x evidence.Extract) Claim {
-	v := receipt.Agreed()
-	return Claim{evidence.Claim{Shard: v.Shard, Epoch: v.Epoch, Point: v.Point, Checkpoint: v.Checkpoint, Query: q, Extract: x}, receipt}
-}
-
-// IsBacked reports whether the receipt is a synced one of the claim's ledger.
-func (m *Claim) IsBacked() bool {
-	v := m.Receipt.Agreed()
-	return m.Receipt.Synced() && v.Shard == m.Shard && v.Epoch == m.Epoch && v.Point == m.Point && v.Checkpoint == m.Checkpoint
-}
-
-// End returns the start of the next page, which is [reference.EndOfKeys] if this is the last.
-func (p *Page) End() string { return min(p.Claims[0].End, p.Claims[1].End) }
-
-// Append appends the page's encoding.
-func (p *Page) Append(b []byte) []byte {
-	b = p.Epoch.Append(b)
-	for i := range p.Claims {
-		m := &p.Claims[i]
-		b = m.By.Append(m.Extract.Append(m.Receipt.Append(b, nil)), nil)
-	}
-	return wire.AppendList(b, p.Rows, (*reference.Row).Append)
-}
-
-// Read decodes a page that answers a query.
-func (p *Page) Read(r *wire.Reader, q *reference.Query) {
-	p.Epoch = new(epoch.Certified)
-	p.Epoch.Read(r)
-	for i := range p.Claims {
-		m := &p.Claims[i]
-		m.Receipt = new(epoch.Vouches)
-		m.Receipt.Read(r, nil)
-		m.Extract.Read(r)
-		*m = NewClaim(m.Receipt, q, m.Extract)
-		m.By.Read(r, nil)
-	}
-	p.Rows = wire.ReadList(r, evidence.MaxLines, (*reference.Row).Read)
-}
-
-// Check returns an error unless the page counts, as one of that shard from that position on.
-func (p *Page) Check(c *charter.Checker, shard charter.Shard, start string) error {
-	if p.Epoch.Shard != shard || p.Claims[0].Start != start || p.Claims[1].Start != start || p.End() <= start {
-		return errors.New("a page is missing or out of place")
-	}
-	for i := range p.Claims {
-		m, server := &p.Claims[i], p.Claims[i].By.Seal.Server
-		if server == p.Claims[1-i].By.Seal.Server || !p.Epoch.Seats.Has(server) {
-			return errors.New("a page is not signed by two members of the shard")
-		}
-		if err := errors.Join((&epoch.Final{Epoch: p.Epoch, Vouches: *m.Receipt}).Check(c), m.Check(c)); err != nil {
-			return err
-		}
-	}
-	lines, disputed := p.Claims[0].Compare(&p.Claims[1].Claim)
-	if disputed != nil {
-		return errors.New("the two members that have signed a page disagree")
-	}
-	for _, l := range lines {
-		if c.Charter().ShardOf(l.Key) != shard {
-			return errors.New("a page has a key of another shard")
-		}
-	}
-	return evidence.CheckRows(lines, p.Rows, reference.WithValues)
-}
+type (
+	// A Page is what an export has of one shard, from some position on.
+	Page = evidence.Page
+	// A Claim is one of the two by which a page counts.
+	Claim = evidence.BackedClaim
+)

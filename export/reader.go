@@ -142,7 +142,7 @@ func (r *Reader) section(shard charter.Shard, q *reference.Query, visit Visitor)
 		if err := r.take(KindPage, func(body *wire.Reader) { page.Read(body, q) }); err != nil {
 			return err
 		}
-		if err := page.Check(r.checker, shard, start); err != nil {
+		if err := page.Check(r.checker, shard, start, reference.WithValues); err != nil {
 			return err
 		}
 		for i := range page.Rows {

@@ -79,4 +79,36 @@ func (s *suite) decidedTransactions() {
 	receipt.Vouches[1].By.Seal.Stamp--
 	receipt.Vouches[1].By.Seal.Timer++
 	s.add("receipt-timer-changed", "invalid: signature", receipt)
+	s.snapshots(u)
+}
+
+// snapshots adds the receipts of transactions that only read.
+func (s *suite) snapshots(u *evidencetest.Union) {
+	present, absent := referencetest.Key(s.c, 1, "present"), referencetest.Key(s.c, 1, "absent")
+	o := u.Run(1, referencetest.NewClient(s.c, "c1", 2).Put(present, "100"))
+	page := func(key string, seats [2]int, picked ...reference.Change) evidence.KeyPage {
+		k := evidence.KeyPage{Key: []byte(key), Page: evidence.Page{Epoch: s.Epoch}}
+		for i, seat := range seats {
+			m := s.Claim(s.Members[seat], o, evidence.QueryAt(k.Key, uint64(o.Clock)), picked...)
+			m.Start = key
+			s.Members[seat].SignClaim(m)
+			k.Claims[i] = evidence.BackedClaim{Claim: *m, Receipt: &s.Final(o).Vouches}
+		}
+		for _, c := range picked {
+			k.Rows = append(k.Rows, must(reference.NewRow(c.Version)))
+		}
+		return k
+	}
+	add := func(name, want string, revision reference.Time, keys ...evidence.KeyPage) {
+		s.add("snapshot"+name, want, &evidence.Snapshot{Revision: uint64(revision), Keys: keys})
+	}
+	found, lacking := page(present, [2]int{0, 2}, o.Changes[0]), page(absent, [2]int{1, 2})
+	add("", "genuine: only read", o.Clock, found, lacking)
+	add("-other-revision", "invalid: signature", o.Clock+1, found)
+	add("-one-signer-twice", "invalid: two members", o.Clock, page(absent, [2]int{1, 1}))
+	disputed := found
+	disputed.Claims[1] = page(present, [2]int{0, 2}).Claims[1]
+	add("-disputed", "invalid: disagree", o.Clock, disputed)
+	found.Rows = nil
+	add("-no-version", "invalid: not the one", o.Clock, found)
 }

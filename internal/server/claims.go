@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/store"
@@ -258,7 +258,7 @@ func (r *readers) claim(a *claimsAsk, p *frame.Part, isLate func() bool) (frame.
 			r.walks.keep(a, p, claim, r.n.setup.Now())
 		}
 	}
-	claim.Claim, claim.Settled = export.NewClaim(receipt, &a.Query, claim.Extract), settled
+	claim.Claim, claim.Settled = evidence.NewBackedClaim(receipt, &a.Query, claim.Extract), settled
 	if !a.Receipts {
 		claim.Receipt = nil
 	}

@@ -36,6 +36,10 @@ func (t *Txn) findIssues(c *charter.Charter, mayIssue func(*charter.Book) bool) 
 
 // StartTxn is [Session.Start] for a transaction that has passed its Check, and compares no value. Its done may call StartTxn too.
 func (s *Session) StartTxn(txn Txn, timeout time.Duration, done func(*TxnResult, error)) {
+	if s.isSnapshot(&txn) {
+		s.startSnapshot(txn, timeout, done)
+		return
+	}
 	c := s.charter()
 	if len(c.Books()) > 0 {
 		txn.findIssues(c, func(book *charter.Book) bool {

@@ -47,6 +47,11 @@ func (p *part) isOpen() bool { return !p.isClosed }
 // end returns the position before which the part has all rows.
 func (p *part) end() string { return min(p.agreed[0].End, p.agreed[1].End) }
 
+// page returns what a part that is closed has got, if it has asked for receipts.
+func (p *part) page() evidence.Page {
+	return evidence.Page{Epoch: p.epoch, Claims: [2]evidence.BackedClaim{p.agreed[0].Signed(), p.agreed[1].Signed()}, Rows: p.rows}
+}
+
 func (r *round) begin() {
 	s := r.s
 	r.Fresh = r.retake != nil

@@ -100,7 +100,7 @@ func (r *reading) giveUp() {
 	}
 	if r.round != nil {
 		p := r.round.parts[slices.IndexFunc(r.round.parts, (*part).isOpen)]
-		err = failure(ErrRefused, &r.s.shards[p.Shard], "two of its members did not sign for that revision in time; see `ledgerwatch status`")
+		err = r.s.unsignedBy(p.Shard)
 	}
 	if r.unfinished != nil && !r.hasEnded() {
 		err = cmp.Or(r.unfinished(), err)
@@ -108,9 +108,14 @@ func (r *reading) giveUp() {
 	r.fail(err)
 }
 
+func (s *Session) unsignedBy(shard charter.Shard) error {
+	return failure(ErrRefused, &s.shards[shard], "two of its members did not sign for that revision in time; see `ledgerwatch status`")
+}
+
 func (s *Session) tickReadings(now time.Duration) {
 	for _, r := range slices.Clone(s.readings) {
 		switch err := s.exclusion(); {
+		case r.hasEnded(): // with another
 		case err != nil:
 			r.fail(err)
 		case now >= r.deadline:
@@ -303,7 +308,7 @@ func (s *Session) Page(shard charter.Shard, q reference.Query, start string, tim
 		}
 		p := &part{Part: frame.Part{Shard: shard, Start: start, Detail: reference.WithValues, Lines: evidence.MaxLines, Bytes: frame.MaxPartBytes / 2, Advances: true}}
 		(&round{reading: r, ClaimsAsk: frame.ClaimsAsk{Query: q, Stop: reference.EndOfKeys, Receipts: true}, parts: []*part{p}, done: func() {
-			end(&export.Page{Epoch: p.epoch, Claims: [2]export.Claim{p.agreed[0].Signed(), p.agreed[1].Signed()}, Rows: p.rows})
+			end(new(p.page()))
 		}}).begin()
 		return nil
 	})
