@@ -336,13 +336,13 @@ func TestFortyEightBusyAccountsSettleInOneTransaction(t *testing.T) {
 					return !isOver
 				})
 				s.beginTxn(settle)() //nolint:errcheck // it only lets the client learn the latency
-				for limit, txn := range []session.Txn{settle, {Then: slices.Concat(read.Then, settle.Then)}} {
+				for i, txn := range []session.Txn{settle, {Then: slices.Concat(read.Then, settle.Then)}} {
 					s.Wait(4 * roundTrip)
 					began := s.Wall()
 					r, err := s.beginTxn(txn)()
 					took := s.Wall().Sub(began)
-					if s.Log("it takes", took); err != nil || r.Branch != session.Then || took > time.Duration(1+limit)*second/2 {
-						s.Errorf("settlement %d has taken %v: %v", limit, took, err)
+					if s.Log("it takes", took); err != nil || r.Branch != session.Then || took > second/2 {
+						s.Errorf("settlement %d has taken %v: %v", i, took, err)
 					}
 				}
 				isOver = true
