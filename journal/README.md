@@ -128,6 +128,8 @@ But two signatures of three are not final, and the patches for that never conver
 - [ending-abandoned-transactions.md](ending-abandoned-transactions.md): one participant gathers the votes, and a server bounds its errands.
 - [gets-take-no-locks.md](gets-take-no-locks.md): how a get of a busy account is fresh without a lock.
 - [balanced-books-and-consents.md](balanced-books-and-consents.md): how the shards keep a total, and how several firms sign one transaction.
+- [one-way-to-wait.md](one-way-to-wait.md): how transactions queue for locks and give way, and why the first rule thrashed.
+- [adds-wait-in-runs.md](adds-wait-in-runs.md): how an account takes payments while another's shard is stopped.
 - [the-deciding-shard.md](the-deciding-shard.md): why one named shard decides each transaction, and why the others still keep its outcome.
 - [faster-payments.md](faster-payments.md): the roofline of a payment, three rounds or four, and why its p99 is still missed.
 
@@ -299,7 +301,7 @@ The manual lists [those that are open](../docs/known-issues.md).
 - [bug-w3422-a-txn-put-a-reserved-key.md](bug-w3422-a-txn-put-a-reserved-key.md): an etcd Txn could put a key that listings hide.
 - [bug-w3425-denied-in-another-form.md](bug-w3425-denied-in-another-form.md): without rights, a repeat in another form or through another client heard "no effect".
 - [bug-h3423-what-chains-refuse.md](bug-h3423-what-chains-refuse.md): before rules 4, a chain of memos refused two kinds of good call.
-- [bug-h3480-locks-that-outlast-a-wait.md](bug-h3480-locks-that-outlast-a-wait.md): open: a rogue's overlapping locks keep payments out if each outlasts an attempt.
+- [bug-h3480-locks-that-outlast-a-wait.md](bug-h3480-locks-that-outlast-a-wait.md): a rogue's overlapping locks kept payments out if each outlasts an attempt.
 - [bug-h3363-the-bound-on-blind-credits.md](bug-h3363-the-bound-on-blind-credits.md): before rules 4, honest credits met the bound that hid a balance.
 - [bug-l3427-a-guard-from-before-the-restore.md](bug-l3427-a-guard-from-before-the-restore.md): a client that had not heard of a restore let a guard on a lost version hold.
 - [bug-h3541-freed-keys-fill-a-shard.md](bug-h3541-freed-keys-fill-a-shard.md): freed keys used up a healthy shard's locks.
@@ -588,9 +590,8 @@ The manual lists [those that are open](../docs/known-issues.md).
 - [going-home.md](going-home.md): H1260 to H1264; a returning server sets the pace of its shards, and windows lend each other room.
 - [steps-of-a-change.md](steps-of-a-change.md): what a change of epoch and a firm's return wait for, and H1500, in which a slow machine cost the wrong server its seat.
 - [bug-h1501-a-starved-union-stays-down.md](bug-h1501-a-starved-union-stays-down.md): time-outs follow an echo through the queues.
-- [bug-h1502-a-wide-transaction-starves.md](bug-h1502-a-wide-transaction-starves.md): a transaction on many busy keys ran out of time. It now reserves them. Partly fixed.
+- [bug-h1502-a-wide-transaction-starves.md](bug-h1502-a-wide-transaction-starves.md): a transaction on many busy keys ran out of time.
 - [bug-h1503-h1821-refusals-after-an-outage.md](bug-h1503-h1821-refusals-after-an-outage.md): the first is open; calls are refused just after an outage or a pause.
-- [bug-h1502-a-wide-transaction-starves.md](bug-h1502-a-wide-transaction-starves.md): open; on full machines a transaction on many busy keys runs out of time.
 - [bug-h1503-h1821-refusals-after-an-outage.md](bug-h1503-h1821-refusals-after-an-outage.md): calls are refused just after an outage or a pause.
 - [failover-under-load.md](failover-under-load.md): statuses, small fetches and a trickle of epochs made a failover feed on itself.
 - [bug-a1200-fork-that-was-set-aside.md](bug-a1200-fork-that-was-set-aside.md): a follower that crashed in the next epoch never showed its side of a fork.

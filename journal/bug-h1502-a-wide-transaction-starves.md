@@ -1,6 +1,6 @@
 # H1502: a transaction on many busy keys starves on full machines
 
-> **Current.** Fixed under rules 4, unless one step takes seconds.
+> **Partly superseded** by [one-way-to-wait.md](one-way-to-wait.md): rules 5 have no reservations, and do not have this bug. What follows is about rules 4.
 
 The check from outside broke row 63 in all five scenarios with a rogue gateway, which played together on a full machine. The transaction that locks all 47 accounts was refused after 17 to 19 s.
 In the one that we looked at, payments went on meanwhile, but took 0.7 to 1.7 s at the median. So locks did end.
@@ -56,5 +56,5 @@ Giving a wide attempt 2 s in place of 1.5 broke the row all the same, in one run
 **Beside a rogue gateway** the fix of H3342 seems to have made it worse. With it, `gateway-cheats` broke row 63 in two runs of four, after 12 and 19 s. Before, it did in one of four, after 10.2 s.
 We did not trace that. Payments can now be senior to the wide transaction, which may be why. The fix stays, since H3342 needs no fault.
 
-**Tests.** `TestAWideTransactionIsMadeAmongBusyAccountsOnDistantMachines`, `TestRivalWideTransactionsAreAllMade`, `TestReservationsEndSoonAfterTheirClient`, `TestOnlyWhoMayHoldLocksElsewhereGivesWayToAReservation`
+**Tests.** `TestAWideTransactionIsMadeAmongBusyAccountsOnDistantMachines`, `TestRivalWideTransactionsAreAllMade`, `TestAWaitEndsSoonAfterItsClient`, `TestOnlyWhoMayHoldLocksElsewhereGivesWayToAReservation`
 and `TestALeaderTurnsNoPatientTransactionBackOnceAReservationHasEnded`. `TestAWideTransactionIsMadeAmongBusyAccounts` stays marked.

@@ -1,6 +1,6 @@
 # H3342: wide readers had payments refused
 
-> **Current.** Fixed, but for very distant machines. The fix of [H1502](bug-h1502-a-wide-transaction-starves.md) caused it, so 13fd760d does not have it.
+> **Partly superseded** by [one-way-to-wait.md](one-way-to-wait.md): rules 5 have no reservations, and do not have this bug. What follows is about rules 4.
 
 **Found by** an independent, model-run test of that fix.
 

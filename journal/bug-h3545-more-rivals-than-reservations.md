@@ -1,6 +1,6 @@
 # H3545: rivals on two keys were refused
 
-> **Current.** Fixed where no wide transaction takes part. A fix of [H3342](bug-h3342-payments-deadlock-with-readers.md) caused it.
+> **Partly superseded** by [one-way-to-wait.md](one-way-to-wait.md): rules 5 have no reservations, and do not have this bug. What follows is about rules 4.
 
 **Found by** an independent, model-run test of that fix.
 
@@ -13,4 +13,4 @@
 **Cost.** Part of H3342 is back. And those that have given way to one wide transaction make others give way, so this bug may then show as before. We have no test of that.
 The mend to try is for a shard to abort whoever would wait at once with no reservation. That takes new rules.
 
-**Test.** `TestNarrowRivalsTakeTheirShardsInTurn`.
+**Test.** `TestManyNarrowRivalsAreAllMade`.

@@ -22,7 +22,11 @@ A get that meets a transaction shows the key at the revision through which its v
 Since [one shard decides](the-deciding-shard.md), whatever was answered before the get began lies at or below that latest. The answer then waits until its revision has passed, as every answer does.
 So the get is a fresh snapshot, with an ordinary receipt, and no result of the reference changes. The model has the rule as `getSettled`.
 
-## What is left
+## Transactions that only read
 
-A transaction that only reads still takes locks (H3342). As a snapshot it would need a receipt made of claims.
-In the model, payments beside looping wide readers rose from 282 a second to 1,376 once waiters queued by age and could have a holder ended. That is not built either.
+They took locks too, and at round trips of 280 ms, twelve in a loop had a quarter to a third of the payments refused, even with [one way to wait](one-way-to-wait.md). Each is now a snapshot, and none is refused.
+
+No shard can show a busy key at another's revision, as its state has only the newest version. So the keys are read by claims, one round for each: a claim about several keys would wait for every transaction on its shard.
+The receipt is a new kind of evidence, of about 4 kB for each key. It shows the keys at the revision, and not the transaction, which nobody has signed.
+The cost is latency where nothing is contended: a round trip to the councillors, and an entry that moves the shard's clock, come before the claims.
+One that compares a key which its client may not read, or has an idempotency key because it may write, still goes through the ledger.

@@ -609,7 +609,7 @@ components:
         revision: {$ref: "#/components/schemas/Revision"}
         repeated: {type: boolean, description: The outcome is that of an earlier request with this idempotency key.}
         results: {type: array, description: One for each action of the branch., items: {$ref: "#/components/schemas/Effect"}}
-        receipt: {type: string, format: byte, description: One evidence file with the receipts of all its shards.}
+        receipt: {type: string, format: byte, description: "One evidence file with the receipts of all its shards. If it only reads, that has its keys at the revision."}
     Effect:
       type: object
       required: [op]

@@ -56,7 +56,11 @@ func TestEtcdsAPIGivesAReceiptWhenAsked(t *testing.T) {
 	signed(reference.Put, must(kv.Put(ctx, &pb.PutRequest{Key: key}, grpc.Trailer(&trailer))).Header)
 	signedAsTxn(must(kv.Put(ctx, &pb.PutRequest{Key: key, PrevKv: true}, grpc.Trailer(&trailer))).Header)
 	signed(reference.Get, must(kv.Range(ctx, &pb.RangeRequest{Key: key}, grpc.Trailer(&trailer))).Header)
-	signedAsTxn(must(kv.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{{Key: key}}}, grpc.Trailer(&trailer))).Header)
+	read := must(kv.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{{Key: key}}}, grpc.Trailer(&trailer))).Header
+	snapshot := must(evidence.Decode(u.Charter.Union(), must(base64.StdEncoding.DecodeString(trailer.Get(gateway.ReceiptMetadata)[0])))).(*evidence.Snapshot)
+	if _, err := snapshot.Open(charter.NewChecker(u.Charter)); err != nil || snapshot.Revision != uint64(read.Revision) || len(snapshot.Keys[0].Rows) != 1 {
+		t.Errorf("the receipt of a Txn that reads at %d says %+v (%v)", read.Revision, snapshot, err)
+	}
 	signed(reference.Delete, must(kv.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: key}, grpc.Trailer(&trailer))).Header)
 	if must(kv.Put(t.Context(), &pb.PutRequest{Key: key}, grpc.Trailer(&trailer))); len(trailer.Get(gateway.ReceiptMetadata)) > 0 {
 		t.Error("a receipt came unasked")

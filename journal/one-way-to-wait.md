@@ -1,0 +1,58 @@
+# One way to wait for a lock
+
+> **Current.**
+
+## The problem
+
+Under rules 4 a transaction had four kinds of attempt: impatient, patient and in turn, at once, and stubborn. The shard's state kept reservations to rank them.
+Each mend added a kind, and four bugs stayed open: H1502, H3342, H3480 and H3545. An account at its floor also answered 9% of its payments with 503 or 504, where 409 was due.
+
+## The rule
+
+A transaction waits at all its shards at once, oldest first. A leader has a holder give way, through its decider: at once if the waiter is older, and otherwise after ten rounds, or 300 ms.
+`reference/awaited.go` has the rules, and `internal/member/lobby.go` and `holders.go` the policy.
+
+|In [the model](../model/transactions/README.md), one seed|Before reservations|This rule|
+|---|--:|--:|
+|Locking 48 busy accounts, median|519 ms|42 ms|
+|With rounds of 50 ms|never|159 ms|
+|Payments a second beside looping wide readers|282|1,376|
+|Beside a rogue's two-second locks|19|1,466|
+
+The real code in simulated time, beside 24 payments that are always under way (`TestFortyEightBusyAccountsSettleInOneTransaction`):
+
+|48 accounts in one transaction|Round trip of 2 ms|Of 50 ms|
+|---|--:|--:|
+|Adds only|17 ms|170 to 175 ms|
+|Each also read, so that it needs the keys alone|26 to 29 ms|286 to 308 ms|
+
+The model let anyone have a decider abort, and let the leader turn any request back. The product does neither:
+
+- A request that meets a lock marks it in the key's item, until its own deadline. Nobody joins a marked lock. So no request is turned back on a leader's word.
+- A holder gives way only if its leader says so and its lock is marked. The shard's vote then says so, and is the decider's ground.
+- Marks bind as they were when the entry began. Otherwise, at a floor, the first debit that is unsure would turn back all behind it, and each round would settle one or two.
+  `TestAnAccountAtItsFloorIsShortAndNeverRefused` makes about 130 payments a second there, 40 ms apart, half of them short and none refused.
+
+## What failed
+
+Twenty callers put pairs of twelve keys beside one wide transaction, 40 ms apart, for ten seconds. The rows are cumulative, and sum two seeds. Rules 4 made about 490, and the deciding shard with four kinds of attempt about 420.
+
+|Variant|Made|Gave way|Outcome|
+|---|--:|--:|---|
+|The model's rule|252|561|Six wide rivals did not end within 6 s|
+|The retry leaves at once, and its place is kept for a few rounds|281|262|A refusal|
+|A firm that has spent its allowance goes after all others|299|186|With a wide writer, all of one firm's callers were refused|
+|A lapsed waiter keeps its place too, and a free key is kept for one that waits for another|353|86|Refusals, once an allowance was spent|
+|**A spent allowance only ends the belief in a firm's ages**|393|42|None refused|
+
+- **Giving way cascades.** While the aborted attempt is away, a younger one takes its key, and must give way to the retry. The model's table has no rival writers, and so did not show that.
+- **Ranks must not change between attempts.** At first ties went by the attempt's nonce, and the head start of a wide transaction by the latency of the moment. Six wide rivals then aborted each other for ever.
+- **Honest contention spends allowances.** A holder that waits elsewhere looks just like one that idles. So time is netted between firms, and the penalty is mild.
+  The plan was that a firm's locks delay others for only a tenth of a shard's time. That is not met: a rogue cannot keep others out, but each turn of its locks costs them a grace.
+- **A leader's word could not keep a free key,** since it could then censor unseen. It orders the older waiter again in the same entry instead, which shows why the younger waits.
+
+## What is left
+
+- Contended writers of several shards make about a fifth fewer than under rules 4, since they hold some keys while they wait for others.
+- An attempt lives for 1.5 s at most, so a transaction whose two rounds take longer is refused, even with no rival.
+- A new leader does not know the holders that the last one prepared. They end by their deadlines.
