@@ -152,8 +152,6 @@ func (h *lockHolders) judge(o *holder, waiters []*waiter, held time.Duration) {
 		grace = usual
 	}
 	if held > grace || h.byRank(&waiters[0].claim, &o.claim) < 0 {
-		if o.ending == nil {
-		}
 		o.giveWay(h.m)
 	}
 	for _, w := range waiters {

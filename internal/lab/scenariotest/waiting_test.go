@@ -335,7 +335,7 @@ func TestFortyEightBusyAccountsSettleInOneTransaction(t *testing.T) {
 					}
 					return !isOver
 				})
-				s.beginTxn(settle)() //nolint:errcheck // it only lets the client learn the latency
+				s.beginTxn(settle)() // which only lets the client learn the latency
 				for i, txn := range []session.Txn{settle, {Then: slices.Concat(read.Then, settle.Then)}} {
 					s.Wait(4 * roundTrip)
 					began := s.Wall()
