@@ -73,7 +73,7 @@ func (j judge) snapshot(p *Snapshot) (*Verdict, error) {
 	v := &Verdict{Kind: KindReceipt, Server: p.Keys[0].Epoch.Leader()}
 	lines := []string{
 		"A genuine receipt for a transaction that only read, which proves no guilt.",
-		fmt.Sprintf("FINAL: its keys at revision %d.", p.Revision),
+		fmt.Sprintf("FINAL: its keys at revision %d. It shows no branch, which follows from them.", p.Revision),
 	}
 	for i := range p.Keys {
 		k := &p.Keys[i]
