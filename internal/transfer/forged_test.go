@@ -82,12 +82,12 @@ func TestOneMemberCannotLeaveOutAKey(t *testing.T) {
 		evidencetest.NewProcess(u.Charter, id, 1).SignClaim(&short.Claim)
 		return short
 	}
-	if page.Claims[0] = signedBy(liar); page.Check(checker, 0, "") == nil {
+	if page.Claims[0] = signedBy(liar); page.Check(checker, 0, "", reference.WithValues) == nil {
 		t.Error("the honest member's claim covers the short page")
 	}
 	for _, second := range u.Charter.Servers() {
 		page.Claims[1] = signedBy(second)
-		if counts, isAccomplice := page.Check(checker, 0, "") == nil, second != liar && page.Epoch.Seats.Has(second); counts != isAccomplice {
+		if counts, isAccomplice := page.Check(checker, 0, "", reference.WithValues) == nil, second != liar && page.Epoch.Seats.Has(second); counts != isAccomplice {
 			t.Errorf("with servers %d and %d, counting is %v", liar, second, counts)
 		}
 	}
