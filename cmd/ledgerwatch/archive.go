@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,6 +38,24 @@ func archiveFlags(cmd *cobra.Command) (find func(dirs []string) (*archive.Archiv
 			return nil, err
 		}
 		return archive.Find(c, dirs...)
+	}
+}
+
+// windowFlags is archiveFlags with the flags --since and --until.
+func windowFlags(cmd *cobra.Command) (find func(dirs []string) (*archive.Archives, error)) {
+	var since, until time.Time
+	formats, findAll := []string{time.DateOnly, time.RFC3339}, archiveFlags(cmd)
+	cmd.Flags().TimeVar(&since, "since", since, formats, "read only files from this `DAY` or time on, such as 2027-03-01; two days have all that it takes to rebuild or export")
+	cmd.Flags().TimeVar(&until, "until", until, formats, "read only files from before this `DAY` or time")
+	return func(dirs []string) (*archive.Archives, error) {
+		if !until.IsZero() && !since.Before(until) {
+			return nil, cli.UsageError("--until must be later than --since")
+		}
+		a, err := findAll(dirs)
+		if err == nil {
+			a.Within(since, until)
+		}
+		return a, err
 	}
 }
 
@@ -95,7 +114,7 @@ were taken from the end of one.
 
 The exit status is 1 if anything is found.`,
 	}
-	find, only := archiveFlags(cmd), shardsFlag(cmd, "check only the shards in `LIST`, such as 0-99,250, which takes less memory")
+	find, only := windowFlags(cmd), shardsFlag(cmd, "check only the shards in `LIST`, such as 0-99,250, which takes less memory")
 	cmd.RunE = func(cmd *cobra.Command, dirs []string) error {
 		a, err := find(dirs)
 		if err != nil {
@@ -106,6 +125,9 @@ The exit status is 1 if anything is found.`,
 			return err
 		}
 		a.Load(shards)
+		if len(a.Servers()) == 0 && len(a.Findings()) == 0 {
+			return errors.New("the archives have no file from that time")
+		}
 		report := a.Verify(shards)
 		if err := cli.Report(cmd, report, describeArchives(report)); err != nil || len(report.Findings) == 0 {
 			return err
@@ -131,7 +153,10 @@ func describeArchives(r *archive.Report) string {
 		rows = append(rows, cli.PlainRow(s.Dir, s.Server, fmt.Sprint(s.Files), s.First.Format(time.RFC3339), s.Last.Format(time.RFC3339),
 			fmt.Sprint(s.Shards), fmt.Sprint(s.Versions), fmt.Sprint(s.Images), strings.Join(notes, "; ")))
 	}
-	text := cli.Table(rows) + fmt.Sprintf("\nTogether they have %d shards whole, from their first entries.\n", r.Whole)
+	text := cli.Table(rows) + "\n"
+	if r.Whole > 0 {
+		text += fmt.Sprintf("Together they have %d shards whole, from their first entries.\n", r.Whole)
+	}
 	if len(r.Absent) > 0 {
 		text += fmt.Sprintf("None of them has shards %s.\n", gateway.ListShards(r.Absent))
 	}
@@ -150,7 +175,7 @@ Give every firm's archives of those shards, since any one may have the last seco
 See docs/operate/recovering.md.`,
 	}
 	var name, out string
-	find, only := archiveFlags(cmd), shardsFlag(cmd, "rebuild the shards in `LIST`, such as 7,19, and no others")
+	find, only := windowFlags(cmd), shardsFlag(cmd, "rebuild the shards in `LIST`, such as 7,19, and no others")
 	cli.Required(cmd, &name, "server", "the `NAME` of the server whose data directory it is to be")
 	cli.Required(cmd, &out, "out", "the new directory, `COPY`")
 	cmd.RunE = func(cmd *cobra.Command, dirs []string) error {

@@ -61,6 +61,7 @@ func TestArchivesAnswerWithNoUnion(t *testing.T) {
 	sh.want(exitAbsent, "archive history acme/never archive --charter union.json", "no version")
 	sh.want(exitError, "archive export archive --charter union.json --revision 2000000000000000000 --out later", "only through revision")
 	sh.want(exitError, "archive verify . --charter union.json", "has no archive")
+	sh.want(exitError, "archive verify archive --charter union.json --until 2020-01-01", "no file from that time")
 	sh.want(exitUsage, "archive verify archive --charter union.json --shards 0-2", "shards 0 to 1")
 	if m := decode[backup.Manifest](sh, sh.ok("archive rebuild archive --charter union.json --server s1 --shards 0-1 --out copy --json")); m.Held() != 2 {
 		t.Errorf("the copy has %d shards", m.Held())

@@ -146,7 +146,7 @@ An archive has all records, whatever the access rules say.`,
 		Example: "  ledgerwatch archive export /archive/* --charter union.json --prefix acme/ --revision 36633600000000000 --out march.jsonl",
 	}
 	var revision uint64
-	find, flags := archiveFlags(cmd), cmd.Flags()
+	find, flags := windowFlags(cmd), cmd.Flags()
 	out, prefix := flags.StringP("out", "o", "-", "the `FILE` to write, or - for standard output"), flags.String("prefix", "", "only keys that begin with `P`")
 	revisionFlag(cmd, &revision, "revision", "as the records were at revision `N`, and not at the newest that the archives have whole")
 	cmd.RunE = func(cmd *cobra.Command, dirs []string) error {

@@ -22,6 +22,7 @@ import (
 type Archives struct {
 	checker *charter.Checker
 	each    []*archive
+	window  window
 
 	shards map[charter.Shard]*shelf // nil until the heads are read
 
@@ -171,8 +172,8 @@ func (a *Archives) load(one *archive, isWanted func(charter.Shard) bool) (blocks
 	var number, unread uint64
 	var previous wire.Hash
 	one.files = 0
-	for _, v := range one.volumes {
-		places, err := v.places()
+	for i, v := range one.volumes {
+		places, err := a.window.placesIn(one.volumes, i)
 		if err != nil {
 			a.note(one, Damaged, "%v", err)
 		}
@@ -184,7 +185,16 @@ func (a *Archives) load(one *archive, isWanted func(charter.Shard) bool) (blocks
 				unread++
 				continue
 			}
+			f.time = h.time
+			isBefore, isAfter := a.window.isBefore(h.time), a.window.isAfter(h.time)
+			blocks = append(blocks, slices.DeleteFunc(h.storedIn(f), func(k *stored) bool {
+				return !isWanted(k.shard) || isAfter || isBefore && k.kind != kindImage
+			})...)
+			if isBefore || isAfter {
+				continue
+			}
 			switch {
+			case one.files == 0 && !a.window.since.IsZero():
 			case h.number > number+unread+1:
 				a.note(one, Missing, "%d files are missing before %s", h.number-number-unread-1, f.path)
 			case h.number == 1 && number > 0:
@@ -195,9 +205,8 @@ func (a *Archives) load(one *archive, isWanted func(charter.Shard) bool) (blocks
 			if h.isMisfit {
 				a.noteFile(f, errors.New("it has been cut short or added to"))
 			}
-			f.time, number, previous, unread = h.time, h.number, h.hash, 0
+			number, previous, unread = h.number, h.hash, 0
 			one.take(h, a.Charter())
-			blocks = append(blocks, slices.DeleteFunc(h.storedIn(f), func(k *stored) bool { return !isWanted(k.shard) })...)
 			a.takeMarks(&h.head, isWanted)
 		}
 	}

@@ -17,12 +17,12 @@
 // In the shapes of package wire, with those of packages reference and trie:
 //
 //	file     = "ledgerwatch archive 1\n" (length of keys)[4] (length of head)[4] keys head signature[64], and the body of each block
-//	keys     = 6 bytes of the hash of each version's key, block by block
+//	keys     = 6 bytes of the hash of each version's key, block by block; an image's begin with "image\n"
 //	head     = union[32] server number (hash of the head before)[32] time isLast (hash of keys)[32]
 //	           list of amendments, list of blocks, list of marks, list of positions
 //	block    = kind shard era epoch from(point) to(point) part isLastPart (length of its keys) size (hash of its body)[32]
 //	mark     = shard era index settled
-//	position = shard era point gaps hasWrites image(point era time depth)
+//	position = shard era point gaps image(point era time depth)
 //
 //	section  = receipt as a string, clock running[32] path, and then for each entry: entry with values, list of (version value)
 //	image    = receipt as a string, and then for each piece: (0 | 1 item) version value

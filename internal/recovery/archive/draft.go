@@ -100,7 +100,7 @@ func (d *draft) cut(f *store.Final) *parcel {
 	lead := last.path.Append(append(wire.AppendUint(wire.AppendBytes(nil, f.Proof), last.clock), d.running[:]...))
 	p := &parcel{
 		block: block{kind: kindSection, shard: e.Shard, era: e.Era, epoch: e.Number, from: d.from, to: f.Point},
-		body:  [2][]byte{lead, d.body[:last.bodyEnd]}, keys: d.keys[:last.keysEnd], hasWrites: anyWrites(entries),
+		body:  [2][]byte{lead, d.body[:last.bodyEnd]}, keys: d.keys[:last.keysEnd],
 		points: make([]reference.Point, len(entries)),
 	}
 	for i := range entries {

@@ -79,11 +79,10 @@ type position struct {
 	// whole is the entry through which this archive alone can rebuild the shard.
 	whole ranking.Rank
 	gaps  uint64
-	// hasWrites says that some follow the newest image, which with all that it builds on makes so many as depth.
-	hasWrites bool
-	image     ranking.Rank
-	imagedAt  time.Time // or when the archive began
-	depth     uint64
+	// The newest image, with all that it builds on, makes so many as depth.
+	image    ranking.Rank
+	imagedAt time.Time // or when the archive began
+	depth    uint64
 }
 
 func appendTime(b []byte, t time.Time) []byte { return wire.AppendInt(b, t.UnixMilli()) }
@@ -135,21 +134,20 @@ func (m *mark) read(r *wire.Reader) {
 }
 
 func (p *position) append(b []byte) []byte {
-	b = wire.AppendBool(wire.AppendUint(appendRank(wire.AppendUint(b, p.shard), p.whole), p.gaps), p.hasWrites)
+	b = wire.AppendUint(appendRank(wire.AppendUint(b, p.shard), p.whole), p.gaps)
 	return wire.AppendUint(appendTime(appendRank(b, p.image), p.imagedAt), p.depth)
 }
 
 func (p *position) read(r *wire.Reader) {
-	*p = position{epoch.ReadShard(r), readRank(r), r.Uint(), r.Bool(), readRank(r), readTime(r), r.Uint()}
+	*p = position{epoch.ReadShard(r), readRank(r), r.Uint(), readRank(r), readTime(r), r.Uint()}
 }
 
 // A parcel is a block on its way to a file.
 type parcel struct {
 	block
-	body      [2][]byte
-	keys      []byte
-	points    []reference.Point // of a section's entries
-	hasWrites bool
+	body   [2][]byte
+	keys   []byte
+	points []reference.Point // of a section's entries
 }
 
 func (p *parcel) length() int { return len(p.body[0]) + len(p.body[1]) }

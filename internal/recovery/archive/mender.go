@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -153,7 +154,7 @@ func (m *mender) image(since reference.Point, above uint64) error {
 	next := block{kind: kindImage, shard: m.shard, era: e.Era, epoch: e.Number, from: since}
 	var body, keys []byte
 	endPart := func() bool {
-		p := &parcel{block: next, body: [2][]byte{wire.AppendBytes(nil, final.Proof), body}, keys: keys}
+		p := &parcel{block: next, body: [2][]byte{wire.AppendBytes(nil, final.Proof), body}, keys: slices.Concat(imageFingerprint, keys)}
 		next.part, body, keys = next.part+1, nil, nil
 		return m.handOver(p)
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// imageEvery is how often a shard with writes gets an image, so that to rebuild it takes no more than a day's entries.
+	// imageEvery is how often a shard gets an image, so that to rebuild it takes no more than a day's entries.
 	imageEvery = 24 * time.Hour
 	// mostDepth bounds the images that build on each other. The next has every value again.
 	mostDepth = 30
@@ -45,7 +45,6 @@ func (g *progress) takeFed(p *parcel) (isNew bool) {
 	default:
 		g.ahead = &run{p.from.Index, p.end()}
 	}
-	g.hasWrites = g.hasWrites || p.hasWrites
 	return true
 }
 
@@ -54,11 +53,11 @@ func (g *progress) takeMended(j *job, p *parcel, now time.Time) {
 	if p.kind == kindImage && !p.isLastPart {
 		return
 	}
-	if g.hasWrites = g.hasWrites || p.hasWrites; p.kind == kindImage {
+	if p.kind == kindImage {
 		if p.from.Index == 0 {
 			g.depth = 0
 		}
-		g.image, g.imagedAt, g.depth, g.hasWrites = p.end(), now, g.depth+1, j.isMending()
+		g.image, g.imagedAt, g.depth = p.end(), now, g.depth+1
 	}
 	if !j.isMending() || g.whole != j.reached {
 		return
@@ -90,7 +89,7 @@ func (g *progress) mending(m mark) *job {
 }
 
 func (g *progress) needsImage(now time.Time) bool {
-	return g.hasWrites && now.Sub(g.imagedAt) >= imageEvery
+	return g.whole.Index > g.image.Index && now.Sub(g.imagedAt) >= imageEvery
 }
 
 // imaging returns the job for a shard's daily image.

@@ -57,7 +57,11 @@ func (a *Archives) Verify(only []charter.Shard) *Report {
 	for _, one := range a.each {
 		v.summaries[one] = &Summary{Dir: one.dir, Server: one.server, Files: one.files, First: one.first, Last: one.last, IsClosed: one.isClosed}
 		v.report.Archives = append(v.report.Archives, v.summaries[one])
-		inParallel(len(one.volumes), func(i int) { v.checkIndex(one, one.volumes[i]) })
+		inParallel(len(one.volumes), func(i int) {
+			if a.window.overlaps(one.volumes, i) {
+				v.checkIndex(one, one.volumes[i])
+			}
+		})
 	}
 	shards := a.Shards()
 	inParallel(len(shards), func(i int) { v.checkShard(shards[i]) })
@@ -146,7 +150,7 @@ func (v *verifier) checkShard(shard charter.Shard) {
 		}
 		_ = all.add(s, k, kept) // what it leaves out, its own archive's cover has found
 		for _, vouch := range s.Final.Vouches {
-			if vouch.HasResults() && s.lastWrite > 0 && s.lastWrite <= kept {
+			if vouch.HasResults() && s.lastWrite > 0 && s.lastWrite <= kept && !v.window.isBefore(k.file.time.Add(-slack)) {
 				name := v.Charter().Member(vouch.By.Seal.Server).Name
 				debts[name] = append(debts[name], debt{s.lastWrite, k.file})
 			}
@@ -154,6 +158,9 @@ func (v *verifier) checkShard(shard charter.Shard) {
 	}
 	images := map[*archive][]*image{}
 	for _, m := range v.shards[shard].images {
+		if v.window.isBefore(m.parts[len(m.parts)-1].file.time) {
+			continue
+		}
 		if _, ok := v.openImage(m, nil); ok {
 			images[m.parts[0].file.archive] = append(images[m.parts[0].file.archive], m)
 		}
@@ -198,9 +205,11 @@ func (v *verifier) judge(one *archive, shard charter.Shard, c *cover, images []*
 		for _, gap := range c.gaps {
 			v.note(one, Gap, "it lacks %s", gap)
 		}
-		if c.isLate && len(images) == 0 {
+		switch {
+		case !c.isLate || !v.window.since.IsZero():
+		case len(images) == 0:
 			v.note(one, Gap, "it has neither the first entries of shard %d nor a checkpoint", shard)
-		} else if c.isLate {
+		default:
 			summary.Late++
 		}
 	}

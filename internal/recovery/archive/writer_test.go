@@ -159,7 +159,10 @@ func TestADailyCheckpointHasOnlyNewValuesAndSparesTheEarlierEntries(t *testing.T
 	r.Union.Run(0, r.client.Put(r.keys[0][3], old))
 	for day := 1; day <= 3; day++ {
 		r.archived(2)
+		s.kill()
 		s.ahead.Add(int64(imageEvery))
+		s.start() // and so begins a volume
+		r.archived(1)
 		s.await("there is an image", func() bool {
 			a := must(Open(r.Charter, s.dir))
 			return len(a.shards[0].images) == day && len(a.shards[1].images) == day
@@ -173,12 +176,15 @@ func TestADailyCheckpointHasOnlyNewValuesAndSparesTheEarlierEntries(t *testing.T
 		t.Errorf("the first image has %d bytes, and the third %d", first, newest)
 	}
 	r.expectRecords(a, r.truth(r.keys[0][1])[4].Record.Revision)
-	for _, shelf := range a.shards {
-		for shelf.sections[0].to.Index <= shelf.images[0].point().Index {
-			shelf.sections = shelf.sections[1:]
-		}
+
+	a.Within(time.Now().Add(5*imageEvery/2), time.Time{})
+	a.Load(nil)
+	if first := a.shards[0].sections[0]; first.from.Index < images[1].point().Index {
+		t.Errorf("the last day has entry %d", first.from.Index+1)
 	}
+	r.expectFindings(a, nil)
 	r.expectRestored(a)
+	r.expectRecords(a, must(a.Settled(a.Shards())))
 }
 
 func TestAServerLeavesAnothersArchiveAlone(t *testing.T) {
