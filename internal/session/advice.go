@@ -48,7 +48,7 @@ func (s *Status) Advise(c *charter.Charter, gone ...charter.ID) (a Advice) {
 		if arg == "" {
 			continue
 		}
-		if passed := p.passedOver(p.best().Base.Point); p.survivor() == 0 && passed != nil {
+		if passed := p.passedOver(p.best().Base.Point); p.survivor() == 0 && len(passed) > 0 {
 			arg += "/without:" + strings.Join(called(c, passed), ",")
 			a.PassedOver = append(a.PassedOver, without(passed, a.PassedOver)...)
 		}

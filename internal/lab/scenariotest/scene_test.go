@@ -242,7 +242,9 @@ func (s *scene) changesOf(advice string) (changes []charter.Change) {
 			change.Name, change.Seats, change.Base = "", strings.Split(parts[2], ","), parts[3]
 		}
 		if _, without, ok := strings.Cut(arg, "/without:"); ok {
-			change.Without = strings.Split(without, ",")
+			if change.Without = strings.Split(without, ","); without == "" {
+				s.Fatalf("no command takes the advice %q", arg)
+			}
 		}
 		changes = append(changes, change)
 	}
