@@ -292,3 +292,18 @@ func TestANewStartEndsAHandoverThatLacksItsQuorum(t *testing.T) {
 	u.amend(0, startAt(dawn.Add(u.now)))
 	u.awaitTime(time.Second)
 }
+
+func TestACouncillorWhoseTimerHasRacedSoonCountsAgain(t *testing.T) {
+	u := settled(t)
+	k := u.keepers[0]
+	setRate := func(rate float64) { k.began, k.rate = u.now-time.Duration(float64(k.timer())/rate), rate }
+	k.out, k.sync = 3*ms, 3*ms
+	setRate(1000)
+	u.play(5 * time.Second)
+	setRate(1)
+	for _, other := range u.keepers[1:4] {
+		other.kill()
+	}
+	u.play(10 * time.Second)
+	u.mustBeAhead(0)
+}

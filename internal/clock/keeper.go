@@ -135,9 +135,13 @@ func (k *Keeper) Step(now time.Duration, wall time.Time) *Record {
 		return nil
 	}
 	n, isBound, course := k.number(now), k.isBound(now), k.steer(now, wall)
-	if !isBound && course.waits {
+	switch {
+	case isBound:
+	case k.record.State == Serving: // its own timer may be why the promise has run out, so only the others move it on
+		n = max(k.record.Reserve, course.target)
+	case course.waits:
 		n = max(k.base, k.record.Reserve)
-	} else if !isBound {
+	default:
 		n = max(k.unreserved(now), course.target)
 	}
 	k.base, k.baseAt, k.lean = n, now, course.lean
@@ -148,15 +152,15 @@ func (k *Keeper) Step(now time.Duration, wall time.Time) *Record {
 		k.saving = k.join(now, wall)
 	case isOutdated && !isBound:
 		k.saving = &Record{Left, k.record.List, k.record.Reserve}
-	case !isOutdated && k.mayRenew(n, course):
+	case !isOutdated && k.mayRenew(n, isBound, course):
 		k.saving = &Record{Serving, k.record.List, n + span}
 	}
 	return k.saving
 }
 
-func (k *Keeper) mayRenew(n reference.Time, c course) bool {
-	// After a start it first hears the others, so that it catches up before it promises, even from an old disk.
-	hasCaughtUp := k.record.State == Serving || c.hasQuorum
+func (k *Keeper) mayRenew(n reference.Time, isBound bool, c course) bool {
+	// After a start or a lapse it first hears the others, so that it neither promises from an old disk nor follows a timer that races.
+	hasCaughtUp := isBound || c.hasQuorum
 	isOnCourse := !c.waits && c.target <= n+leap
 	return hasCaughtUp && isOnCourse && k.record.Reserve <= n+span*3/4
 }
