@@ -7,7 +7,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 )
@@ -178,8 +177,8 @@ func TestTwoStallsCostNoSeat(t *testing.T) {
 	})
 }
 
+// H1040.
 func TestASlowServerIsReplacedAsSoonAsADeadOne(t *testing.T) {
-	knownbug.Open(t, "H1040", "it has a seat after")
 	play(t, sim.Setting{}, func(s *scene) {
 		if at := s.stutter(a, 180*time.Millisecond, 40*time.Millisecond, 15*second); at > 2*second {
 			s.Errorf("it has a seat after %v", at)
