@@ -40,6 +40,7 @@ const (
 	ForTried     Purpose = "tried"     // a member delivered a challenge and waited in vain
 	ForLoss      Purpose = "loss"      // a server admits that it lost part of its log
 	ForDecisions Purpose = "decisions" // a councillor has applied a block of the council's log
+	ForTime      Purpose = "time"      // a councillor tells the time to a server that cannot reach it
 	ForConsent   Purpose = "consent"   // a client lends its rights to one transaction
 	ForArchive   Purpose = "archive"   // a server has written a file of its archive
 	ForSalvage   Purpose = "salvage"   // a server has held writes that their shard may have given up

@@ -78,7 +78,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	self := p.checker.Charter().Owner(key)
-	p.time, err = openTime(filepath.Join(data.dir, timeFile), table, councillor.TimeSetup{Host: p, Checker: p.checker, Self: self.ID, Logger: p.logger})
+	p.time, err = openTime(filepath.Join(data.dir, timeFile), table, councillor.TimeSetup{Host: p, Checker: p.checker, Self: self.ID, Key: key, Logger: p.logger})
 	if err != nil {
 		return err
 	}

@@ -12,12 +12,13 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// PollTime sends a reader's poll to the councillors, if one is due.
-func PollTime(r *clock.Reader, now time.Duration, send func(transport.Peer, Frame)) {
+// PollTime sends a reader's poll to the councillors, if one is due, and returns it.
+func PollTime(r *clock.Reader, now time.Duration, send func(transport.Peer, Frame)) (ask clock.Ask, isSent bool) {
 	ask, councillors := r.Poll(now)
 	for _, id := range councillors {
 		send(transport.Peer{Member: id}, &TimeAsk{ask})
 	}
+	return ask, len(councillors) > 0
 }
 
 // A TimeAsk polls a councillor for the union's time.

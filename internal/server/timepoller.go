@@ -15,6 +15,7 @@ import (
 type timePoller struct {
 	n      *Node
 	reader *clock.Reader
+	relay  *timeRelay
 
 	servedAt  map[charter.ID]time.Duration // when the newest poll was sent that each councillor has answered with a time
 	hadTimeAt time.Duration
@@ -28,11 +29,14 @@ func newTimePoller(n *Node) *timePoller {
 	var process [8]byte
 	n.setup.Random(process[:])
 	reader := clock.NewReader(n.charter(), clock.ServerPace, binary.BigEndian.Uint64(process[:]))
-	return &timePoller{n: n, reader: reader, servedAt: map[charter.ID]time.Duration{}, hadTimeAt: n.setup.Now()}
+	return &timePoller{n: n, reader: reader, relay: newTimeRelay(n), servedAt: map[charter.ID]time.Duration{}, hadTimeAt: n.setup.Now()}
 }
 
 func (t *timePoller) tick(now time.Duration) {
-	frame.PollTime(t.reader, now, t.n.setup.Send)
+	ask, isSent := frame.PollTime(t.reader, now, t.n.setup.Send)
+	if isSent && t.n.shards.haveStarted() && t.hasLostCouncillors(now) {
+		t.relay.poll(ask)
+	}
 	if t.n.shared.Latest() != 0 || t.n.charter().AwaitsUpgrade() {
 		if t.warnAt != 0 {
 			t.n.setup.Logger.Info("this server has the union's time again", "after", now-t.hadTimeAt)
@@ -46,6 +50,11 @@ func (t *timePoller) tick(now time.Duration) {
 		t.warnAt = now + warnEvery
 		t.n.setup.Logger.Warn("writes wait, since too few councillors tell this server the same time: start or reconnect those that are unheard", "unheard", names)
 	}
+}
+
+// hasLostCouncillors reports whether too few have answered the last two polls.
+func (t *timePoller) hasLostCouncillors(now time.Duration) bool {
+	return countSince(t.servedAt, now-5*clock.ServerPace/2) < charter.TimeQuorum(len(t.n.charter().Councillors()))
 }
 
 // lack returns since when and why the server has had no time, or nil if that is too short to speak of.

@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/internal/clock"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/keys"
 )
 
 // TimeSetup is what a timekeeper is made of.
@@ -15,6 +16,7 @@ type TimeSetup struct {
 	Host    Host
 	Checker *charter.Checker // the node's
 	Self    charter.ID
+	Key     *keys.Private
 	Process uint64       // random
 	Saved   clock.Record // the last that was synced
 	// Save begins to sync a record, and does not wait. The owner calls [Timekeeper.Saved] afterwards.
@@ -25,9 +27,9 @@ type TimeSetup struct {
 // A Timekeeper is a councillor's part in the union's time. It shares only the checker with the [Node], so that neither
 // agreement nor the table's syncs hold up a poll. Calls of its methods must not overlap.
 type Timekeeper struct {
-	setup  TimeSetup
-	keeper *clock.Keeper
-	ration ration
+	setup           TimeSetup
+	keeper          *clock.Keeper
+	ration, signing ration
 }
 
 // NewTimekeeper returns a timekeeper that sends nothing before it is first called.
@@ -38,7 +40,7 @@ func NewTimekeeper(s TimeSetup) *Timekeeper {
 // IsForTimekeeper reports whether a frame is for the [Timekeeper], and not for the [Node].
 func IsForTimekeeper(f frame.Frame) bool {
 	switch f.(type) {
-	case *frame.TimeAsk, *frame.Time, *frame.ShardClock:
+	case *frame.TimeAsk, *frame.SignedTimeAsk, *frame.Time, *frame.ShardClock:
 		return true
 	}
 	return false
@@ -49,8 +51,14 @@ func (t *Timekeeper) Handle(from transport.Peer, f frame.Frame) {
 	host := t.setup.Host
 	switch f := f.(type) {
 	case *frame.TimeAsk:
-		if now := host.Now(); t.ration.take(from, now) {
+		if now := host.Now(); t.ration.take(from, now, pollsPerRound) {
 			host.Send(from, &frame.Time{Reply: t.keeper.Answer(now, host.Wall(), f.Ask)})
+		}
+	case *frame.SignedTimeAsk:
+		if now := host.Now(); t.signing.take(from, now, signedPerRound) {
+			reply := &frame.SignedTime{SignedTimeAsk: *f, Time: frame.Time{Reply: t.keeper.Answer(now, host.Wall(), clock.Ask{})}, Councillor: t.setup.Self}
+			reply.Signature = t.setup.Key.Sign(keys.ForTime, t.setup.Checker.Charter().Union(), reply.Digest())
+			host.Send(from, reply)
 		}
 	case *frame.ShardClock:
 		// From the switch on no shard gets ahead, and a client could only use receipts to push the time.

@@ -21,6 +21,7 @@ import (
 	"quayside.example/ledgerwatch/evidence/evidencetest"
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/loop"
@@ -115,7 +116,7 @@ func (a *arsenal) ofServer() []frame.Frame {
 		&frame.History{Versions: slices.Repeat([][]byte{a.noise(16 << 10)}, frame.MaxVersions)},
 		&frame.Claims{Query: new(everything), Declines: slices.Repeat([]frame.Decline{{Why: frame.Unable}}, frame.MaxParts)},
 		&frame.Judged{IDs: make([]wire.Hash, frame.MaxSightings)}, &frame.BorneOut{Findings: make([]frame.Finding, frame.MaxDoubts)},
-		&frame.Ping{Newest: a.head(0)}, new(frame.Echo), new(frame.SealsAsk), new(frame.LeaseAsk), new(frame.Base),
+		&frame.Ping{Newest: a.head(0)}, new(frame.Echo), &frame.SignedTimeAsk{For: a.Charter.Named(villain).ID}, new(frame.SealsAsk), new(frame.LeaseAsk), new(frame.Base),
 	}
 }
 
@@ -165,11 +166,15 @@ func (a *arsenal) ofCouncillor() []frame.Frame {
 	decision := a.receipt.Epoch.Decision
 	rival := *decision.Certificate
 	rival.Root[0]++
+	key, err := keyfile.Read(a.KeyFile(lab.CouncillorOf("f1")))
+	a.Must(err)
+	told := &frame.SignedTime{SignedTimeAsk: frame.SignedTimeAsk{For: a.victim.ID}, Councillor: a.Charter.Owner(key).ID}
+	told.Signature = key.Sign(keys.ForTime, a.Charter.Union(), told.Digest())
 	rows := frame.Decisions{Epochs: slices.Repeat([]*epoch.Certified{a.receipt.Epoch}, a.Charter.Shards())}
 	return []frame.Frame{
 		&frame.Consensus{Message: a.noise(128 << 10)}, &frame.Tip{Asks: true, Term: 1 << 40, Certificate: &rival, Endorsement: new(keys.Signature)},
 		new(frame.TableAsk), &frame.TablePage{Rows: rows, Former: make([][charter.Seats]charter.ID, len(rows.Epochs)), Decision: decision},
-		&frame.Split{*decision.Certificate, rival}, &frame.Refusal{Reason: string(a.noise(1 << 16))}, &frame.Lease{Charter: 1 << 30}, new(frame.Time),
+		&frame.Split{*decision.Certificate, rival}, &frame.Refusal{Reason: string(a.noise(1 << 16))}, &frame.Lease{Charter: 1 << 30}, new(frame.Time), told,
 	}
 }
 

@@ -1,10 +1,12 @@
 package scenariotest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -107,7 +109,51 @@ func TestAServerCutOffFromTheCouncillorsLeavesRoomForACrash(t *testing.T) {
 	}
 }
 
-// A write needs three servers that have the time, so four firms cannot bear both faults. The end of either is enough.
+func TestFourFirmsBearACutFromTheCouncillorsAndACrash(t *testing.T) {
+	for _, apart := range []time.Duration{0, 6 * second} {
+		for cut := range 4 {
+			t.Run(fmt.Sprint("cut", cut, "then", apart), func(t *testing.T) {
+				playAmong(t, 4, 4, func(s *scene, all ids) {
+					s.Cut(ids{all[cut]}, s.Charter().Councillors())
+					s.Wait(apart)
+					s.Kill(s.withCouncillors(ids{all[(cut+1)%4]})...)
+					s.expectWrites(5*second, s.everyShard())
+					s.Wait(5 * second)
+					s.expectWrites(second, s.everyShard())
+					s.expectTrueTime()
+				})
+			})
+		}
+	}
+}
+
+func TestNoPeerCanMakeUpOrReuseTheTimeThatItPassesOn(t *testing.T) {
+	playAmong(t, 4, 4, func(s *scene, all ids) {
+		firsts := map[charter.ID]*frame.SignedTime{}
+		s.Tamper(func(from, to charter.ID, f frame.Frame) frame.Frame {
+			reply, ok := f.(*frame.SignedTime)
+			if !ok || to != all[0] {
+				return f
+			}
+			first := cmp.Or(firsts[reply.Councillor], reply)
+			firsts[reply.Councillor] = first
+			forged := *reply
+			forged.Time = first.Time
+			encoded, _ := frame.Encode(&forged)
+			if _, err := frame.Decode(charter.NewChecker(s.Charter()), from, encoded); err == nil && forged != *reply {
+				s.Error("an old time under a new nonce is taken")
+			}
+			return first
+		})
+		s.Cut(all[:1], s.Charter().Councillors())
+		s.Kill(all[3])
+		s.Wait(8 * second)
+		if len(firsts) == 0 || s.tryPutsAbove(0, 2*second) != 0 {
+			s.Error("no time was passed on, or the server goes by an old one")
+		}
+	})
+}
+
 func TestFourFirmsWriteOnceTheCutOrTheCrashHasEnded(t *testing.T) {
 	for name, end := range map[string]func(*scene, charter.ID){
 		"the cut":   func(s *scene, _ charter.ID) { s.Heal() },

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/clock"
 	"quayside.example/ledgerwatch/internal/council/councillor"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -32,7 +33,7 @@ func (p *process) startTimekeeper() (keeper *councillor.Timekeeper) {
 		})
 	}
 	keeper = councillor.NewTimekeeper(councillor.TimeSetup{
-		Host: p, Checker: p.checker, Self: p.ID, Process: p.w.rand.Uint64(), Saved: p.timeRecord, Save: save, Logger: p.logger(),
+		Host: p, Checker: p.checker, Self: p.ID, Key: chartertest.KeyOf(p.file, p.ID), Process: p.w.rand.Uint64(), Saved: p.timeRecord, Save: save, Logger: p.logger(),
 	})
 	var tick func()
 	tick = func() { p.after(keeper.Tick(), tick) }
