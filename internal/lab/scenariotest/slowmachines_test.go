@@ -83,8 +83,8 @@ func TestEverDifferentServersStandStill(t *testing.T) {
 				s.Pause(charter.ID(1+order[tenth/7%20]), stall)
 			}
 		})
-		if s.Log(saw); saw.slowest > stall+second/10 {
-			s.Errorf("a call waited for %v", saw.slowest)
+		if s.Log(saw); saw.slowest > stall+second/10 || saw.epochs > 0 {
+			s.Errorf("a call waited for %v, and %d epochs began", saw.slowest, saw.epochs)
 		}
 	})
 }
