@@ -74,6 +74,7 @@ const (
 	rightsBind     promise = 67
 	stmWorks       promise = 68
 	priceTrue      promise = 69
+	siteLost       promise = 180
 )
 
 var titles = map[promise]string{
@@ -142,6 +143,7 @@ var titles = map[promise]string{
 	rightsBind:     "access rules bind transactions and readers",
 	stmWorks:       "etcd's STM works unchanged",
 	priceTrue:      "firms that are down cost what the README says",
+	siteLost:       "every shard outlives one site of four",
 	peakCarried:    "240 servers carry the peak (needs -union)",
 	synced:         "power cuts and clocks lose nothing (needs -union)",
 }

@@ -40,6 +40,7 @@ func scenarios(lies []behaviour) []scenario {
 		{name: "firms-down", firms: 8, shards: manyShards, script: firmsDown},
 		{name: "truncation", firms: 4, shards: 8, flags: "--retention 5s", mix: mix{200, true}, script: truncation},
 		{name: "failover", script: failover},
+		{name: "site-lost", firms: 8, shards: 16, flags: "--sites 4", script: sitesAreLost},
 		{name: "storm", script: storm},
 		{name: "storm-wide", firms: 4, servers: 8, shards: 16, flags: "--rtt 2ms", script: storm},
 		{name: "storm-busy", firms: 4, shards: 1, flags: "--cache-mib 1", mix: mix{rate: 600}, script: storm},
