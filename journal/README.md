@@ -61,6 +61,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [closing.md](closing.md): what the rule for closing an epoch left to decide.
 - [witnessing.md](witnessing.md): how proofs are built and spread, what a challenge may demand, and the guards of a resumed machine.
 - [council.md](council.md): why the council runs one short CometBFT chain for each term, and the traps of that library.
+- [slow-machines.md](slow-machines.md): counting a server's stalls; and two stalls of the union's time.
 - [who-is-replaced.md](who-is-replaced.md): the policy, and what goes wrong without each of its rules.
 - [reference-sessions.md](reference-sessions.md): sessions that are never forgotten, and who can test a guess through an idempotency key.
 - [bug-era-under-an-old-charter.md](bug-era-under-an-old-charter.md): a leader could keep an era from beginning.
@@ -94,6 +95,7 @@ But two signatures of three are not final, and the patches for that never conver
 
 **The charter and disasters**
 
+- [sites.md](sites.md): keeping a shard's copies in three buildings, and adding a field to the charter.
 - [placement.md](placement.md): which servers hold a shard. *Partly superseded.*
 - [scatter.md](scatter.md): few peers against many. *Partly superseded.*
 - [successor-charter.md](successor-charter.md): the third design's charter, and why a successor union's file continues its predecessor's.
@@ -582,7 +584,7 @@ The manual lists [those that are open](../docs/known-issues.md).
 - [bug-h1403-one-shard-fills-the-gate.md](bug-h1403-one-shard-fills-the-gate.md): transactions that waited for a stalled shard took all of a client's room for others.
 - [bug-h1282-blocks-too-large-for-a-round.md](bug-h1282-blocks-too-large-for-a-round.md): with thousands of proposals waiting, the council took 16 s for a block.
 - [bug-h1281-polls-crowd-out-proposals.md](bug-h1281-polls-crowd-out-proposals.md): the polls of a thousand servers used up what a councillor allows their firms.
-- [bug-h1040-slow-server-keeps-its-seats.md](bug-h1040-slow-server-keeps-its-seats.md): lag hardly showed a slow leader, and not at all a server with no seat.
+- [bug-h1040-slow-server-keeps-its-seats.md](bug-h1040-slow-server-keeps-its-seats.md): lag hardly showed a slow leader, and not at all a server with no seat. *Partly superseded.*
 - [bug-h1041-block-after-block.md](bug-h1041-block-after-block.md): a busy council took the servers' processors.
 - [bug-h1042-one-frame-for-each-sweep.md](bug-h1042-one-frame-for-each-sweep.md): vouches queued behind frames that sweeps do not take.
 - [bug-h760-survivor-without-the-base.md](bug-h760-survivor-without-the-base.md): `status` advised for ever a survivor that could not close.

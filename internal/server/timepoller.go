@@ -52,9 +52,10 @@ func (t *timePoller) tick(now time.Duration) {
 	}
 }
 
-// hasLostCouncillors reports whether too few have answered the last two polls.
+// hasLostCouncillors reports whether enough have told it the time before, and too few have answered the last two polls.
 func (t *timePoller) hasLostCouncillors(now time.Duration) bool {
-	return countSince(t.servedAt, now-5*clock.ServerPace/2) < charter.TimeQuorum(len(t.n.charter().Councillors()))
+	quorum := charter.TimeQuorum(len(t.n.charter().Councillors()))
+	return len(t.servedAt) >= quorum && countSince(t.servedAt, now-5*clock.ServerPace/2) < quorum
 }
 
 // lack returns since when and why the server has had no time, or nil if that is too short to speak of.
