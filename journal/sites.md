@@ -38,6 +38,7 @@ A shard's five spare candidates are taken from the sites that have fewest so far
 | Simulated, 16 servers: a site of four dies, or is cut off, with two councillors | 0.10 s; 0.70 s |
 | Simulated: everything restarts without two firms | 2.2 s, in the 13 shards of 16 that had two members |
 | Real processes on three crowded cores, 16 servers, 1,000 calls a second: a site is killed; is frozen. One run each, and no call failed | 0.82 s; 1.38 s |
+| Real processes on eight quiet cores, 20 servers, 3,000 calls a second: a site is frozen. No call failed | 0.89, 0.72 and 0.79 s |
 
 ## Limits
 

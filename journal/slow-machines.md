@@ -20,12 +20,24 @@ Two of 20 simulated servers are slow, beside a calm p99 of 10 ms. These are the 
 
 The second row is the gain of the server's own word, and the third that of counting. When one server after another stood still for 400 ms, the slowest call took 411 ms, before and after.
 
-On real processes, 16 servers ran at 1,000 calls a second on three cores of a crowded machine, where the calm p99 was 50 to 150 ms. One run each says little, but no call failed.
+On real processes, 20 servers took 3,000 calls a second on eight cores of a quiet machine, three runs each in turns. The calm p99 was 13 to 35 ms, and no call failed. The host withheld 5% in the first run from before, and under 2% in the rest.
+
+| Stopped by signals | Before | After |
+|---|---|---|
+| Two, for 200 ms of each second: seconds until the p99 stayed under 50 ms | 12, 13, 6 | 3, 3, 3 |
+| Two, for 50 ms of each 100: the same | Not in 15 s, at 51 to 86 ms | 4, 4, 4 |
+| That change's slowest call, ms | 94, 94, 78, with no change | 188, 188, 188 |
+| Any one, for 400 ms each second: slowest call, ms | 475, 459, 442 | 459, 459, 475 |
+| A site of four, for good: slowest call, ms | 754, 688, 655 | 885, 721, 786 |
+
+That is not known to be two thirds of what the union carries, and slow syncs were only simulated.
+
+Earlier, 16 servers ran at 1,000 calls a second on three cores of a crowded machine, where the calm p99 was 50 to 150 ms. One run each says little, but no call failed.
 With two servers stopped for 200 ms of each second, the p99 was calm again after 4 s, where it had taken 7. The change of epoch itself held calls for up to 1.2 s there, and 0.95 s before.
 With two stopped for half of each 100 ms, the seats moved after 2 s and held calls for up to 1.5 s, where before nothing had moved. The gain was lost in the noise.
 
 **A stall of 400 ms could pass for silence,** since the last ping may have left 100 ms before it. On real processes one such change of epoch held a call for 950 ms. Silence now takes 50 ms more.
-In the simulator that ended the 4 needless epochs of that trial, and a site that is cut off costs 0.7 s in place of 0.6. Other calls of that real run waited for up to 620 ms, and it was not repeated.
+In the simulator that ended the 4 needless epochs of that trial, and a site that is cut off costs 0.7 s in place of 0.6. The quiet machine never showed it, but does show that cost.
 
 ## What failed, or was left
 
