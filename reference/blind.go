@@ -7,17 +7,20 @@ import (
 
 // An add is blind if its client may not read the key.
 //
-// Attack: that client adds until the sum would overflow, and so finds out the amount. Defence: each blind add is at most maxBlindAdd, so that
+// Attack: that client adds until the sum would overflow, and so finds out the amount. Defence: each blind add is at most MaxBlindAdd, so that
 // even [MaxHolders] of them stay far from that. From the fourth rules on, a firm's committed ones come to at most maxBlindSum on each key.
 // Limit: those up to leastCounted are left out, so that most take no room in the state. It takes 2^38 of them to reach overflow.
-const leastCounted, maxBlindAdd, maxBlindSum = 1 << 24, 1 << 50, 1 << 60
+const leastCounted, maxBlindSum = 1 << 24, 1 << 60
+
+// MaxBlindAdd is the largest add that needs no right to read.
+const MaxBlindAdd = 1 << 50
 
 // BlindAmount returns what an action counts for, if it is blind. One above the bound was prepared while its client could still read.
 func (a *Action) BlindAmount() int64 {
 	if -leastCounted <= a.By && a.By <= leastCounted {
 		return 0
 	}
-	return min(max(a.By, -maxBlindAdd), maxBlindAdd)
+	return min(max(a.By, -MaxBlindAdd), MaxBlindAdd)
 }
 
 // blindSum returns the key of a firm's sum, and what an action would make that, if the action counts.

@@ -193,7 +193,7 @@ func (t *Txn) IsAllowed(terms *charter.Charter, client charter.ID) bool {
 	}
 	for i := range t.Actions {
 		a := &t.Actions[i]
-		tellsAmount := a.Op == Add && (a.floorIn(terms) != NoFloor || a.By > maxBlindAdd || a.By < -maxBlindAdd)
+		tellsAmount := a.Op == Add && (a.floorIn(terms) != NoFloor || a.By > MaxBlindAdd || a.By < -MaxBlindAdd)
 		if !may(a.right(), a.Key) || a.Op == Get && !terms.May(client, charter.Read, a.Key) || tellsAmount && !may(charter.Read, a.Key) {
 			return false
 		}

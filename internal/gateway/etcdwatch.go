@@ -23,6 +23,7 @@ import (
 	"quayside.example/ledgerwatch/internal/gateway/feed"
 	"quayside.example/ledgerwatch/internal/gateway/grpcserver"
 	"quayside.example/ledgerwatch/internal/gateway/rescue"
+	"quayside.example/ledgerwatch/reference"
 )
 
 const (
@@ -51,6 +52,7 @@ type etcdWatch struct {
 	*watchStream
 	id                                     int64
 	notifies, fragments, noPuts, noDeletes bool // as its request says
+	span                                   reference.Span
 	isNamed                                bool // its caller has chosen its ID
 	cancel                                 context.CancelCauseFunc
 	created, ended                         chan struct{} // each is closed once the caller has been told so
@@ -140,7 +142,10 @@ func (s *watchStream) create(ctx context.Context, q *pb.WatchCreateRequest) erro
 		return s.refuse(Invalid.Because("the watch's ID is in use, or that or its revision is negative"))
 	}
 	f := client.Feed{Span: spanOf(q.Key, q.RangeEnd), Previous: q.PrevKv}
-	if q.StartRevision > 0 {
+	if problem := s.permitRead(s.Account(), f.Span); problem != nil {
+		return s.refuse(problem)
+	}
+	if w.span = f.Span; q.StartRevision > 0 {
 		f.After = max(uint64(q.StartRevision)-1, beginning)
 	}
 	w.through = f.After
@@ -187,6 +192,9 @@ func isCreation(request []byte) bool {
 func (w *etcdWatch) deliver(b client.Batch) error {
 	if w.mayBeGivenUp() {
 		return errGivenUp
+	}
+	if problem := w.permitRead(w.Account(), w.span); problem != nil { // the policy may have changed
+		return problem
 	}
 	response := &pb.WatchResponse{Header: w.header(b.Through), WatchId: w.id, Created: w.told.IsZero()}
 	for i := range b.Changes {

@@ -36,3 +36,11 @@ var DiskWarnings = diskWarnings
 
 // Handicap says why the gateway sends writes to another, if it does.
 func (g *Gateway) Handicap() string { return g.lookout.handicap(true) }
+
+// RoutesWithNoPower returns the patterns that every policy would deny.
+func (g *Gateway) RoutesWithNoPower() []string {
+	return slices.DeleteFunc(g.Routes(), func(pattern string) bool {
+		_, isListed := powerFor[pattern]
+		return isListed
+	})
+}

@@ -25,6 +25,8 @@ func (l *lookout) handicap(writes bool) string {
 		return noTime
 	case l.receipts.stalledFor() > diskPatience:
 		return diskHangs
+	case l.accessLog.IsFull():
+		return "this gateway cannot write its access log"
 	}
 	return ""
 }

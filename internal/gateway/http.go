@@ -102,7 +102,7 @@ var (
 func (g *Gateway) httpHandler() http.Handler {
 	router := http.NewServeMux()
 	for pattern, serve := range g.routes() {
-		router.Handle(pattern, serve)
+		router.Handle(pattern, g.guarded(pattern, serve))
 	}
 	router.Handle("/", route(unrouted))
 	// Keys go round the router, which would tidy away their slashes and dots.
@@ -120,7 +120,11 @@ func (g *Gateway) httpHandler() http.Handler {
 				if problem := g.readRefusal(r); problem != nil && prefix == HistoryPath {
 					return problem
 				}
-				return serve(w, r, takeKey(r, key))
+				taken := takeKey(r, key)
+				if problem := g.permitKeyed(w, prefix, taken); problem != nil {
+					return problem
+				}
+				return serve(w, r, taken)
 			} else if ok {
 				return unrouted(w, r)
 			}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -26,7 +27,10 @@ func (g *Gateway) serveConsent(w http.ResponseWriter, r *http.Request) *Problem 
 	}
 	txn, problem := readTxnText(w, r)
 	if problem == nil {
-		problem = checkTxn(&txn)
+		problem = cmp.Or(checkTxn(&txn), g.permitTxn(w, &txn))
+	}
+	if problem == nil && g.cfg.AccessLog.IsFull() {
+		problem = errLogIsFull
 	}
 	if problem != nil {
 		return problem
@@ -37,6 +41,7 @@ func (g *Gateway) serveConsent(w http.ResponseWriter, r *http.Request) *Problem 
 	if err != nil {
 		return explainTxn(&txn, err)
 	}
+	g.logConsent(front.Account(w), &txn)
 	return sendJSON(w, ConsentAnswer{given, given.Expires().UTC()})
 }
 

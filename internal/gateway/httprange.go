@@ -189,6 +189,9 @@ func (g *Gateway) readRange(ctx context.Context, by door, wanted client.Range) (
 
 func (g *Gateway) serveRange(w http.ResponseWriter, r *http.Request) *Problem {
 	wanted, problem := parseRange(r)
+	if problem == nil {
+		problem = g.permitRead(front.Account(w), wanted.Span)
+	}
 	if problem != nil {
 		return problem
 	} else if !front.Hold(w, roomFor(wanted)) {

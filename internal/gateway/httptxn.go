@@ -48,6 +48,9 @@ var errLongTxnText = Invalid.Because("the transaction is too large: its JSON may
 
 func (g *Gateway) serveTxn(w http.ResponseWriter, r *http.Request) *Problem {
 	txn, problem := readTxn(w, r)
+	if problem == nil {
+		problem = g.permitTxn(w, &txn)
+	}
 	if problem != nil {
 		return problem
 	}

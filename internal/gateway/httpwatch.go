@@ -44,6 +44,9 @@ func parseFeed(r *http.Request) (client.Feed, *Problem) {
 
 func (g *Gateway) serveWatch(w http.ResponseWriter, r *http.Request) *Problem {
 	f, problem := parseFeed(r)
+	if problem == nil {
+		problem = g.permitRead(front.Account(w), f.Span)
+	}
 	if problem != nil {
 		return problem
 	}
@@ -57,7 +60,9 @@ func (g *Gateway) serveWatch(w http.ResponseWriter, r *http.Request) *Problem {
 	defer cancel()
 	var told time.Time
 	err := g.feeds.Watch(ctx, f, front.Account(w), g.cfg.Timeout, func(b client.Batch) error {
-		if len(b.Changes) == 0 && time.Since(told) < progressEvery {
+		if problem := g.permitRead(front.Account(w), f.Span); problem != nil { // the policy may have changed
+			return problem
+		} else if len(b.Changes) == 0 && time.Since(told) < progressEvery {
 			return nil
 		} else if r.Method == http.MethodHead {
 			cancel()

@@ -91,6 +91,9 @@ func (g *Gateway) serveLoad(w http.ResponseWriter, r *http.Request) *Problem {
 	if problem != nil || err != nil {
 		return cmp.Or(problem, errBatch)
 	}
+	if problem := g.permitLoad(w, items, []byte(query.Get("bookmark"))); problem != nil {
+		return problem
+	}
 	const callBytes = 4 << 10
 	if !front.Hold(w, len(items)*callBytes) {
 		return front.ErrCrowded

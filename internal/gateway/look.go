@@ -8,18 +8,22 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/accesslog"
+	"quayside.example/ledgerwatch/internal/gateway/rights"
 )
 
 const lookEvery = time.Second // as often as the client polls
 
 // A lookout keeps the gateway's view of the union, for its operators and its operations.
 type lookout struct {
-	client   *client.Client
-	self     *charter.Member
-	logger   *slog.Logger
-	history  *history
-	receipts *receipts              // nil unless they are kept
-	seen     atomic.Pointer[glance] // at the last look
+	client    *client.Client
+	self      *charter.Member
+	logger    *slog.Logger
+	history   *history
+	receipts  *receipts    // nil unless they are kept
+	policy    *rights.File // nil if there is none, as is the next
+	accessLog *accesslog.Log
+	seen      atomic.Pointer[glance] // at the last look
 
 	hasServed atomic.Bool // a shard has served it
 }

@@ -5,7 +5,8 @@ info:
   description: |
     A gateway is one firm's door to a union. Whoever reaches it acts as its client, so it
     listens on loopback, or else demands a TLS client certificate. Without TLS it answers
-    403 to any `Host` but a loopback name. Whatever takes GET takes HEAD too.
+    403 to any `Host` but a loopback name. With a policy, any request that it does not allow gets 403.
+    Whatever takes GET takes HEAD too.
 
     A header or parameter that is described here may be left out, but not left empty. A path that takes
     parameters refuses any other, and any that is repeated. Any request gets 503 while its caller has used up its share of the gateway.

@@ -35,6 +35,9 @@ func (g *Gateway) servePage(w http.ResponseWriter, r *http.Request) *Problem {
 	if problem != nil || err != nil || fields.Done() != nil {
 		return cmp.Or(problem, errQuery)
 	}
+	if problem := g.permitRead(front.Account(w), q.Spans...); problem != nil {
+		return problem
+	}
 	if !front.Hold(w, pageBytes) {
 		return front.ErrCrowded
 	}

@@ -127,6 +127,11 @@ func (l *lookout) status(ctx context.Context) Status {
 	}
 	status.Warnings = append(status.Warnings, leaseWarnings(c, polled.Servers)...)
 	status.Warnings = append(status.Warnings, rulesWarnings(c)...)
+	for _, fault := range []string{l.policy.Fault(), l.accessLog.Fault()} {
+		if fault != "" {
+			status.Warnings = append(status.Warnings, "At this gateway: "+fault+".")
+		}
+	}
 	for _, d := range duties(c, polled, (*client.ShardStatus).Discardable) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%s takes no part in some shards, since its copies may have final writes that they lack. "+
 			"It will salvage them. Only if its log says that they have diverged, back it up, stop it, run `ledgerwatch discard --data DIR %s`, and start it.", d.Server, ListShards(d.Shards)))

@@ -53,7 +53,9 @@ func (d *Doors) secure(ctx context.Context, account *share.Conn) (net.Conn, erro
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return nil, err
 	}
-	account.Identify(string(conn.ConnectionState().PeerCertificates[0].RawSubjectPublicKeyInfo))
+	cert := conn.ConnectionState().PeerCertificates[0]
+	account.Identify(string(cert.RawSubjectPublicKeyInfo))
+	account.SetName(nameIn(cert))
 	return conn, nil
 }
 

@@ -118,3 +118,16 @@ func (f tlsFiles) parse(texts tlsFiles) (*tls.Config, error) {
 	}
 	return &tls.Config{Certificates: []tls.Certificate{cert}, RootCAs: authority, ClientCAs: authority, MinVersion: tls.VersionTLS12}, nil
 }
+
+// nameIn returns a certificate's common name. Those of SPIFFE and of many issuers have none, and go by their first URI or DNS name.
+func nameIn(cert *x509.Certificate) string {
+	switch {
+	case cert.Subject.CommonName != "":
+		return cert.Subject.CommonName
+	case len(cert.URIs) > 0:
+		return cert.URIs[0].String()
+	case len(cert.DNSNames) > 0:
+		return cert.DNSNames[0]
+	}
+	return ""
+}

@@ -22,7 +22,15 @@ type Conn struct {
 	mu     sync.Mutex
 	caller *caller // changes under the pool's lock too
 	closed bool
+
+	name string // set before the first call
 }
+
+// SetName records the name in the caller's certificate.
+func (c *Conn) SetName(name string) { c.name = name }
+
+// Name returns that name, or "" if there is none.
+func (c *Conn) Name() string { return c.name }
 
 // Identify joins the connection with all others of a name. It comes before the first Take.
 func (c *Conn) Identify(name string) {

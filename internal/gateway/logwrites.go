@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/accesslog"
+	"quayside.example/ledgerwatch/internal/gateway/share"
+)
+
+var errLogIsFull = Refused.Because("%v (the gateway cannot write its access log); it is safe to send again", client.ErrRefused)
+
+func newLine(from *share.Conn, call string, outcome Outcome) *accesslog.Line {
+	return &accesslog.Line{Time: time.Now().UTC(), Caller: from.Name(), Address: from.RemoteAddr().String(), Call: call, Outcome: string(outcome)}
+}
+
+// logDenial leaves the line out if the log is behind, since nothing has happened, and a denial cannot be held back.
+func (g *Gateway) logDenial(from *share.Conn, problem *Problem) {
+	if log := g.cfg.AccessLog; log != nil && !log.IsFull() {
+		line := newLine(from, "any", Denied)
+		line.Reason = problem.Reason
+		log.Add(line)
+	}
+}
+
+// mayHaveWritten reports whether an operation that ended with a problem, or with none, belongs in the access log.
+func (c *call) mayHaveWritten(problem *Problem) bool {
+	return c.cfg.AccessLog != nil && (problem == nil || problem.Outcome == Unknown)
+}
+
+func (c *call) logWrite(kind client.Kind, key []byte, result *client.Result, problem *Problem) {
+	if kind == client.Get || !c.mayHaveWritten(problem) {
+		return
+	}
+	line := newLine(c.caller.Account(), kind.String(), outcomeOf(kind, result, problem))
+	if line.AddKey(key); problem == nil && result.Changed {
+		line.Revision, line.Repeated = result.Index, result.Repeated
+	}
+	c.cfg.AccessLog.Add(line)
+}
+
+// logTxn names the keys that a transaction has written, or if that is unknown, those that it may have.
+func (c *call) logTxn(txn *client.Txn, result *client.TxnResult, problem *Problem) {
+	if !txn.Writes() || !c.mayHaveWritten(problem) {
+		return
+	}
+	line := newLine(c.caller.Account(), "txn", txnOutcome(result, problem))
+	if problem == nil {
+		line.Revision, line.Repeated = result.Revision, result.Repeated
+		addWrittenKeys(line, txn.Actions(result.Branch))
+	} else {
+		addWrittenKeys(line, txn.Then, txn.Else)
+	}
+	c.cfg.AccessLog.Add(line)
+}
+
+// logConsent names the keys that another firm may now write with this one's rights.
+func (g *Gateway) logConsent(from *share.Conn, txn *client.Txn) {
+	if g.cfg.AccessLog != nil {
+		line := newLine(from, "consent", OK)
+		addWrittenKeys(line, txn.Then, txn.Else)
+		g.cfg.AccessLog.Add(line)
+	}
+}
+
+func addWrittenKeys(line *accesslog.Line, branches ...[]client.Action) {
+	for _, actions := range branches {
+		for _, a := range actions {
+			if a.Kind != client.Get {
+				line.AddKey(a.Key)
+			}
+		}
+	}
+}
