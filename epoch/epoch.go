@@ -9,7 +9,7 @@
 //
 // In the shapes of package wire, with those of packages chain and reference:
 //
-//	epoch     = shard number era base(point) process process process
+//	epoch     = shard number era base(point) process process process, and a watermark if 2³¹ is added to the era
 //	vouch     = 'V' shard epoch point flags, and then results[32] checkpoint if flag 1 is set; flag 2 says that it needs its nonce
 //	successor = 'S' epoch (0 | 1 excuse)
 //	excuse    = (vouch authenticator) (vouch authenticator)
@@ -62,7 +62,12 @@ type Epoch struct {
 	Era    int             // the number of the amendment with the shard's newest `recover`, or 0
 	Base   reference.Point // the ledger that it begins with
 	Seats  Seats
+	// Watermark is a time below which its members take no write, since readers may have been told that there is none.
+	Watermark reference.Time
 }
+
+// hasWatermark is added to the era in the encoding, so that epochs with none keep theirs.
+const hasWatermark = 1 << 31
 
 // First returns a shard's epoch 0, which the founding charter fixes. It names no incarnation, and so never opens.
 func First(c *charter.Charter, s charter.Shard) Epoch {
@@ -87,15 +92,25 @@ func (e *Epoch) Leaf() wire.Hash {
 
 // Append appends the epoch's encoding.
 func (e *Epoch) Append(b []byte) []byte {
-	b = wire.AppendCount(wire.AppendUint(wire.AppendUint(b, e.Shard), e.Number), e.Era)
-	return e.Seats.Append(e.Base.Append(b))
+	b = wire.AppendUint(wire.AppendUint(b, e.Shard), e.Number)
+	if e.Watermark == 0 {
+		return e.Seats.Append(e.Base.Append(wire.AppendCount(b, e.Era)))
+	}
+	return wire.AppendUint(e.Seats.Append(e.Base.Append(wire.AppendUint(b, uint64(e.Era)+hasWatermark))), e.Watermark)
 }
 
 // Read decodes the epoch.
 func (e *Epoch) Read(r *wire.Reader) {
-	e.Shard, e.Number, e.Era = ReadShard(r), r.Uint(), int(r.UintBelow(1<<31))
+	e.Shard, e.Number = ReadShard(r), r.Uint()
+	era := r.UintBelow(2 * hasWatermark)
+	e.Era, e.Watermark = int(era%hasWatermark), 0
 	e.Base.Read(r)
-	e.Seats.Read(r)
+	if e.Seats.Read(r); era < hasWatermark {
+		return
+	}
+	if e.Watermark = reference.Time(r.UintBelow(reference.EndOfTime)); e.Watermark == 0 {
+		r.Fail("a watermark of zero")
+	}
 }
 
 // ReadShard decodes a shard's number.

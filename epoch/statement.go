@@ -5,7 +5,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A Statement is what a server says under a seal: a *[Vouch], a *[Successor], or package closing's consent or report.
+// A Statement is what a server says under a seal: a *[Vouch], a *[Successor], or package closing's consent, report or watermark.
 type Statement interface {
 	// Within returns the shard, and the number of the epoch in which the statement is made.
 	Within() (charter.Shard, uint64)
@@ -23,6 +23,7 @@ const (
 	ConsentTag   = 'C'
 	ReportTag    = 'R'
 	ClaimTag     = 'L'
+	WatermarkTag = 'W'
 )
 
 // ReadTag reads the first byte of a statement, which must be that tag.

@@ -20,6 +20,9 @@ const maxChain = 1 << 14
 // It replays from the state root that the claim itself names, to the claim's point. The record there names the key's newest
 // version, and each version the one before.
 //
+// From rules 5 on a claim may go beyond its ledger's clock, on the strength of a watermark. Its process has then promised that it has
+// no later write below that revision, and will take none. So it is also false if the process has vouched for a ledger with one.
+//
 // Attack: the members of some epoch collude on a false state root, whose old versions do not hang together. An honest server
 // fills from it, and answers from its indexes of them. Defence: it first holds those against the keys' chains. Programs that
 // know no rules 4 did not. So under earlier rules a process answers for any record, but for older versions only from the
@@ -30,9 +33,9 @@ type FalseClaim struct {
 	Claim Claim
 	// Disputed is at the position where the claim is wrong. Its hash does not count.
 	Disputed Line
-	// Since names an earlier root than the claim does. It may be nil.
+	// Since names an earlier root than the claim does, or else the ledger with such a write. It may be nil.
 	Since    *epoch.SignedVouch
-	Entries  []*reference.Entry // from the claim's checkpoint to its point
+	Entries  []*reference.Entry // from the claim's checkpoint to its point, or on to that of Since
 	Nodes    [][]byte
 	Versions [][]byte // of the key, from its newest back
 	// Pending is a transaction that is unfinished at the claim's point, and may yet write what the claim speaks of. It may be nil.
@@ -81,6 +84,9 @@ func (p *FalseClaim) Convict(c *charter.Checker) (*Guilt, error) {
 
 func (p *FalseClaim) checkSigned(c *charter.Checker) error {
 	m, end := &p.Claim, p.Claim.Point
+	if len(p.later()) > 0 && p.Since != nil {
+		end = p.Since.Point
+	}
 	for _, e := range slices.Backward(p.Entries) {
 		if e.Point() != end {
 			return errors.New("the entries do not lead to the ledger that the claim names")
@@ -93,10 +99,18 @@ func (p *FalseClaim) checkSigned(c *charter.Checker) error {
 	if err := m.Check(c); err != nil || p.Since == nil {
 		return err
 	}
-	if v := p.Since; v.By.Seal.Process != m.By.Seal.Process || v.Shard != m.Shard || v.Epoch != m.Epoch || !v.HasResults() {
+	if v := p.Since; v.By.Seal.Process != m.By.Seal.Process || v.Shard != m.Shard || v.Epoch != m.Epoch || !v.HasResults() && len(p.later()) == 0 {
 		return errors.New("the earlier root is not one that this process has signed in this shard and epoch")
 	}
 	return p.Since.Check(c)
+}
+
+// later returns the entries beyond the claim's point.
+func (p *FalseClaim) later() []*reference.Entry {
+	if i := slices.IndexFunc(p.Entries, func(e *reference.Entry) bool { return e.Index > p.Claim.Point.Index }); i >= 0 {
+		return p.Entries[i:]
+	}
+	return nil
 }
 
 // A trial holds a claim against the ledger that it names, and notes what that needs. Building a proof and judging it are the same trial.
@@ -126,7 +140,8 @@ func (p *FalseClaim) Try(c *charter.Checker, past Past) (*Guilt, error) {
 func (t *trial) run() (signed, required string, err error) {
 	claim, through := &t.Claim, t.Claim.Query.Through
 	m, err := t.open(claim.Checkpoint)
-	for i := 0; err == nil && i < len(t.Entries); i++ {
+	later := t.later()
+	for i := 0; err == nil && i < len(t.Entries)-len(later); i++ {
 		t.past.Pause()
 		err = m.Pass(t.Entries[i])
 	}
@@ -135,6 +150,8 @@ func (t *trial) run() (signed, required string, err error) {
 		return "", "", err
 	case m.Point() != claim.Point:
 		return "", "", errors.New("the replay does not reach the ledger that the claim names")
+	case len(later) > 0:
+		return t.tryWatermark(m, later)
 	}
 	if settled := t.settled(m); settled < through {
 		return fmt.Sprint("a claim through revision ", through), fmt.Sprint("none beyond revision ", settled, ", through which that ledger is settled"), nil
@@ -154,11 +171,30 @@ func (t *trial) run() (signed, required string, err error) {
 	return fmt.Sprintf("a claim that key %q, %s, has %s", t.Disputed.Key, at, describeLine(claimed)), describeLine(truth), err
 }
 
+// mayRestOnWatermark reports whether a ledger's rules and locks let a claim go beyond its clock.
+func (t *trial) mayRestOnWatermark(m *reference.Machine) bool {
+	return t.checker.Charter().At(m.Charter()).Rules() >= charter.FifthRules && m.Settled() >= m.Clock()
+}
+
+// tryWatermark looks for a write that the claim's process has vouched for, though it had ruled it out.
+func (t *trial) tryWatermark(m *reference.Machine, later []*reference.Entry) (signed, required string, err error) {
+	through := t.Claim.Query.Through
+	i := slices.IndexFunc(later, func(e *reference.Entry) bool { return e.HasWrites() && uint64(e.Time) < through })
+	if i < 0 || !t.mayRestOnWatermark(m) || uint64(m.Clock()) >= through {
+		return "", "", errors.New("the later entries break no promise of the claim's")
+	}
+	signed = fmt.Sprint("a claim through revision ", through, ", and a vouch for the later entry ", later[i].Index, ", which writes at ", uint64(later[i].Time))
+	return signed, "no write below a revision that it has called settled", nil
+}
+
 // settled returns a revision beyond which the claim may not go, and one that it has gone beyond if there is any such.
 //
 // Attack: a false state has a lock that no transaction holds, which a server that fills cannot see. Defence: the transactions' bodies decide, as they do for the server.
 func (t *trial) settled(m *reference.Machine) uint64 {
 	q := t.Claim.Query
+	if t.mayRestOnWatermark(m) {
+		return q.Through
+	}
 	if !m.SettlesKeysApart() || !q.Spans.AreLocal() || uint64(m.Settled()) >= q.Through || uint64(m.Clock()) < q.Through {
 		return uint64(m.Settled())
 	}

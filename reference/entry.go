@@ -75,13 +75,16 @@ func (e *Entry) hashDigests() {
 
 // NeedsSync reports whether a member must sync the entry before its vouch counts. One that need not
 // changes no state, and is never a checkpoint.
-func (e *Entry) NeedsSync() bool {
+func (e *Entry) NeedsSync() bool { return e.Time != 0 || e.Index%syncEvery == 0 || e.HasWrites() }
+
+// HasWrites reports whether any of its requests is more than a read.
+func (e *Entry) HasWrites() bool {
 	for i := range e.Requests {
 		if !e.Requests[i].IsRead() {
 			return true
 		}
 	}
-	return e.Time != 0 || e.Index%syncEvery == 0
+	return false
 }
 
 // KnownTo reports whether c has the version of the charter that the entry names, if it names one, and that version has its era.

@@ -21,6 +21,7 @@ type Report struct {
 	Flags Flags
 	// End is where a member's ledger ends. It is given only once some member has stopped.
 	End       reference.Point
+	Watermark reference.Time // likewise: the least that the next epoch's may be
 	Complains []charter.ID
 	Asks      []charter.ID // for their consent
 	Marks     []Mark
@@ -64,7 +65,7 @@ func (p *Report) Within() (charter.Shard, uint64) { return p.Shard, p.Epoch }
 func (p *Report) Append(b []byte) []byte {
 	id := func(id *charter.ID, b []byte) []byte { return wire.AppendUint(b, *id) }
 	b = wire.AppendUint(wire.AppendUint(append(b, epoch.ReportTag), p.Shard), p.Epoch)
-	b = p.End.Append(wire.AppendUint(b, p.Flags))
+	b = wire.AppendUint(p.End.Append(wire.AppendUint(b, p.Flags)), p.Watermark)
 	b = wire.AppendList(wire.AppendList(b, p.Complains, id), p.Asks, id)
 	b = wire.AppendList(b, p.Marks, func(m *Mark, b []byte) []byte { return wire.AppendUint(id(&m.Server, b), m.Epoch) })
 	b = wire.AppendList(b, p.Wishes, (*epoch.Seats).Append)
@@ -77,6 +78,7 @@ func (p *Report) Read(r *wire.Reader) {
 	epoch.ReadTag(r, epoch.ReportTag)
 	p.Shard, p.Epoch, p.Flags = epoch.ReadShard(r), r.Uint(), Flags(r.UintBelow(uint64(flagsEnd)))
 	p.End.Read(r)
+	p.Watermark = reference.Time(r.UintBelow(reference.EndOfTime))
 	p.Complains, p.Asks = wire.ReadList(r, maxNamed, id), wire.ReadList(r, maxNamed, id)
 	p.Marks = wire.ReadList(r, maxNamed, func(m *Mark, r *wire.Reader) {
 		id(&m.Server, r)

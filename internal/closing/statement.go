@@ -19,6 +19,8 @@ func ParseStatement(b []byte) (s epoch.Statement, err error) {
 		s = new(Consent)
 	case epoch.ReportTag:
 		s = new(Report)
+	case epoch.WatermarkTag:
+		s = new(Watermark)
 	default:
 		return nil, fmt.Errorf("%w: an unknown statement", wire.ErrMalformed)
 	}

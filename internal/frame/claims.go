@@ -33,9 +33,11 @@ type ClaimsAsk struct {
 	// Receipts asks for that of each claim's ledger. Only a client that keeps the claims needs them, and they would be most of a watcher's work.
 	Receipts bool
 	// Fresh says that the query's revision was chosen to lie above every answered write. The client wants to hear [Stale] if it may not.
-	Fresh  bool
-	Parts  []Part
-	Detour Detour
+	Fresh bool
+	// MayShare says that a watermark will do, which takes a little longer than one entry, and far less than many.
+	MayShare bool
+	Parts    []Part
+	Detour   Detour
 }
 
 // A Part is what a [ClaimsAsk] wants of one shard.
@@ -52,7 +54,7 @@ func (*ClaimsAsk) kind() kind { return kindClaimsAsk }
 
 func (f *ClaimsAsk) append(b []byte, _ *coder) []byte {
 	b = wire.AppendBool(reference.AppendBound(f.Query.Append(wire.AppendUint(f.Detour.append(b), f.ID)), f.Stop), f.Quiet)
-	return wire.AppendList(wire.AppendBool(wire.AppendBool(b, f.Receipts), f.Fresh), f.Parts, func(p *Part, b []byte) []byte {
+	return wire.AppendList(wire.AppendBool(wire.AppendBool(wire.AppendBool(b, f.Receipts), f.Fresh), f.MayShare), f.Parts, func(p *Part, b []byte) []byte {
 		b = wire.AppendBytes(wire.AppendUint(wire.AppendUint(b, p.Shard), p.Epoch), []byte(p.Start))
 		return wire.AppendBool(wire.AppendCount(wire.AppendCount(append(b, byte(p.Detail)), p.Lines), p.Bytes), p.Advances)
 	})
@@ -64,7 +66,7 @@ func (f *ClaimsAsk) read(r *wire.Reader, c *coder) {
 	}
 	f.ID = r.Uint()
 	f.Query.Read(r)
-	f.Stop, f.Quiet, f.Receipts, f.Fresh = reference.ReadBound(r), r.Bool(), r.Bool(), r.Bool()
+	f.Stop, f.Quiet, f.Receipts, f.Fresh, f.MayShare = reference.ReadBound(r), r.Bool(), r.Bool(), r.Bool(), r.Bool()
 	f.Parts = wire.ReadList(r, MaxParts, func(p *Part, r *wire.Reader) {
 		p.Shard, p.Epoch, p.Start, p.Detail = c.readShard(r), r.Uint(), string(r.Bytes(reference.MaxPosition)), readDetail(r)
 		p.Lines, p.Bytes, p.Advances = int(r.UintBelow(evidence.MaxLines+1)), int(r.UintBelow(MaxPartBytes+1)), r.Bool()

@@ -22,7 +22,16 @@ func (m *Member) Settled(spans reference.Spans) (*epoch.Vouches, uint64) {
 	if v := f.Vouches.Agreed(); v.Point != m.copy.Final().Point || v.Checkpoint != m.copy.CheckpointOf(v.Point) {
 		return nil, 0
 	}
+	if m.hasNoFinalLock() {
+		settled = max(settled, uint64(m.agreedWatermark()))
+	}
 	return &f.Vouches, settled
+}
+
+// hasNoFinalLock reports whether the ledger of the newest receipt is settled through its clock, so that only later entries can leave a version.
+func (m *Member) hasNoFinalLock() bool {
+	clock := m.clocks.advance(m.copy.Final().Index)
+	return clock != 0 && m.copy.Settled() == uint64(clock)
 }
 
 // Recovered returns the revision at which the shard's era began. Writes below it may have been lost.
@@ -39,10 +48,14 @@ func (m *Member) Recovered() uint64 {
 
 // Hurry says that a reader waits for the shard to be settled through a revision. Once the union's time has reached that,
 // a leader moves the shard's there, and passes receipts on at once. So a shard ticks more than each second only for a reader, and
-// all readers of one revision share the tick. It reports whether a Step must follow.
-func (m *Member) Hurry(revision uint64) bool {
+// all readers of one revision share the tick. If the reader waits for many shards, or is in no hurry, they share a watermark instead.
+// It reports whether a Step must follow.
+func (m *Member) Hurry(revision uint64, latest reference.Time, mayShare bool) bool {
 	l := m.leader
-	if l == nil || m.state != Open || revision <= l.wanted || revision > max(l.newestClock, uint64(l.entryTime())) {
+	if l == nil || m.state != Open || revision <= l.wanted || revision > max(l.newestClock, uint64(latest)) {
+		return false
+	}
+	if mayShare && revision > l.newestClock && m.hasNoFinalLock() && (revision <= uint64(m.agreedWatermark()) || m.crew.want(reference.Time(revision))) {
 		return false
 	}
 	if l.firstWanted <= m.copy.Settled() {

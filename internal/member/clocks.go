@@ -74,7 +74,7 @@ func (l *leader) holdBack(c call, latest reference.Time) bool {
 	if c.Request.IsRead() {
 		return false
 	}
-	highest := srv.highestIn(&c.Request)
+	highest := max(srv.highestIn(&c.Request), l.m.watermark())
 	if latest != 0 && highest <= latest {
 		return false
 	}

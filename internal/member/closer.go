@@ -26,6 +26,7 @@ type closer struct {
 	// and has taken a longer ledger from a peer. Both are fixed when it has stopped and has the epoch's base.
 	isFixed      bool
 	vouched, end reference.Point
+	watermark    reference.Time     // this member's, by then
 	led          *epoch.SignedVouch // the leader's vouch for the last end that it has taken
 	excuse       *epoch.Excuse
 	sawFork      bool // the leader has vouched both for that end and for a rival, so the other follower is the one to close with
@@ -84,7 +85,7 @@ func (c *closer) fix() {
 		}
 		last = e.Before()
 	}
-	c.isFixed, c.vouched, c.end = true, last, last
+	c.isFixed, c.vouched, c.end, c.watermark = true, last, last, m.watermark()
 }
 
 // floor returns the index through which the ledger can no longer change.
@@ -126,9 +127,12 @@ func (c *closer) askForVouch(seat int, end reference.Point) {
 }
 
 // closeWith signs a successor together with a peer that has stopped, or takes the next step towards that.
-func (c *closer) closeWith(seat int, theirs reference.Point, seats epoch.Seats) {
-	m := c.m
+func (c *closer) closeWith(seat int, report *closing.Report, seats epoch.Seats) {
+	m, theirs := c.m, report.End
 	if !c.isFixed || theirs.Index < m.epoch.Base.Index || c.sawFork && seat == 0 {
+		return
+	}
+	if wait, _ := m.srv.untilReached(report.Watermark); wait > 0 && report.Watermark > c.watermark {
 		return
 	}
 	// Two ends at one index are rivals, and both members must pick the same.
@@ -137,7 +141,7 @@ func (c *closer) closeWith(seat int, theirs reference.Point, seats epoch.Seats) 
 		base = theirs
 	}
 	if closing.MaySign(&m.epoch.Epoch, m, c.end, base) {
-		c.sign(m.epoch.Era, base, seats)
+		c.signAbove(max(c.watermark, report.Watermark), m.epoch.Era, base, seats)
 	} else {
 		c.obtain(seat, base)
 	}
@@ -218,11 +222,16 @@ func (c *closer) closeAlone(r *charter.Recovery, seats epoch.Seats) {
 	}
 }
 
-// sign says a successor. That leaves the server only once the batch is synced, and with it the ledger.
+// sign says the first epoch of a new era. That needs no watermark, since nothing from before it may be read.
 func (c *closer) sign(era int, base reference.Point, seats epoch.Seats) {
+	c.signAbove(0, era, base, seats)
+}
+
+// signAbove says a successor. That leaves the server only once the batch is synced, and with it the ledger.
+func (c *closer) signAbove(watermark reference.Time, era int, base reference.Point, seats epoch.Seats) {
 	m := c.m
 	m.must(m.state != Open && m.state != Joining, "a member stops before it signs a successor")
-	next := epoch.Epoch{Shard: m.shard, Number: m.epoch.Number + 1, Era: era, Base: base, Seats: seats}
+	next := epoch.Epoch{Shard: m.shard, Number: m.epoch.Number + 1, Era: era, Base: base, Seats: seats, Watermark: watermark}
 	if !slices.ContainsFunc(c.signed, func(s *epoch.Successor) bool { return s.Next == next }) {
 		s := &epoch.Successor{Next: next, Excuse: c.excuse}
 		c.signed = slices.Insert(c.signed[:min(len(c.signed), closing.MaxWishes)], 0, s)

@@ -82,6 +82,7 @@ func (m *Member) salvageAndRefill(isWhole bool) {
 		return
 	}
 	m.srv.Logger.Info("a frozen copy is deleted, and the shard can be fetched afresh", "shard", m.shard)
+	m.leaveOpenCrew()
 	m.leader.end()
 	m.resolver.end()
 	for _, f := range m.fetchers() {

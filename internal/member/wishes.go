@@ -143,7 +143,7 @@ func (s *standing) meetWishes() {
 				continue
 			}
 			if s.stop(); p.is(closing.Stopped) && p.is(closing.HasEnd) {
-				s.m.closer.closeWith(seat, p.report.End, w.seats)
+				s.m.closer.closeWith(seat, p.report.Report, w.seats)
 			}
 		}
 	}

@@ -51,9 +51,18 @@ type Past interface {
 // NewFalseClaim builds the proof that a claim is wrong about a line. It fails if that does not seem so.
 func NewFalseClaim(c *charter.Checker, claim *evidence.Claim, disputed evidence.Line, since *epoch.SignedVouch, past Past) (*evidence.FalseClaim, error) {
 	p := &evidence.FalseClaim{Claim: *claim, Disputed: evidence.Line{Key: disputed.Key, Revision: disputed.Revision}, Since: since}
-	var err error
-	if p.Entries, err = Stretch(past, claim.Checkpoint.Index, claim.Point); err != nil {
-		return nil, err
+	return p, tryClaim(c, p, claim.Point, past)
+}
+
+// NewBrokenWatermark builds the proof that a claim has ruled out a write which is in a later ledger of its process.
+func NewBrokenWatermark(c *charter.Checker, claim *evidence.Claim, disputed evidence.Line, later *epoch.SignedVouch, past Past) (*evidence.FalseClaim, error) {
+	p := &evidence.FalseClaim{Claim: *claim, Disputed: evidence.Line{Key: disputed.Key, Revision: disputed.Revision}, Since: later}
+	return p, tryClaim(c, p, later.Point, past)
+}
+
+func tryClaim(c *charter.Checker, p *evidence.FalseClaim, end reference.Point, past Past) (err error) {
+	if p.Entries, err = Stretch(past, p.Claim.Checkpoint.Index, end); err != nil {
+		return err
 	}
 	state := func(at reference.Checkpoint) *trie.Recorder {
 		if nodes := past.Nodes(at); nodes != nil || at.Root == trie.Empty {
@@ -62,7 +71,7 @@ func NewFalseClaim(c *charter.Checker, claim *evidence.Claim, disputed evidence.
 		return nil
 	}
 	_, err = p.Try(c, evidence.Past{State: state, Version: past.Version, Prepared: past.Prepared, Pause: pauseOf(past)})
-	return p, err
+	return err
 }
 
 // NewLedgerFork builds the proof from two vouches. It needs the entries of the longer ledger beyond the shorter's index.

@@ -145,7 +145,7 @@ func (r *readers) look(a *claimsAsk, now time.Duration, clock reference.Time) {
 	}
 	waits := 0
 	for i := range len(a.waiting) - a.gathered {
-		if p := &a.waiting[i]; r.await(a, p) && (!isDue || r.isWorthWaiting(a, p, clock)) {
+		if p := &a.waiting[i]; r.await(a, p, clock) && (!isDue || r.isWorthWaiting(a, p, clock)) {
 			a.waiting[i], a.waiting[waits] = a.waiting[waits], *p
 			waits++
 		}
@@ -164,12 +164,12 @@ func aheadOf(latest reference.Time, revision uint64) time.Duration {
 }
 
 // await hurries a part's shard, and reports whether that has yet to be settled.
-func (r *readers) await(a *claimsAsk, p *frame.Part) bool {
+func (r *readers) await(a *claimsAsk, p *frame.Part, clock reference.Time) bool {
 	m := r.n.shards.find(p.Shard)
 	if m == nil {
 		return false
 	}
-	if m.Hurry(a.Query.Through) {
+	if m.Hurry(a.Query.Through, clock, a.MayShare) {
 		r.n.shards.touch(p.Shard)
 	}
 	receipt, settled := m.Settled(a.Query.Spans)

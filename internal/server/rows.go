@@ -27,6 +27,7 @@ const (
 	rowAwaited     = 'S' // shard → an epoch, and the servers for which its `recover` waits
 	rowTrail       = 'L' // shard place → a [frame.Trail]
 	rowNote        = 'M' // shard name → what package member notes where earlier rules keep too little
+	rowWatermark   = 'R' // seats → the highest that the server has given in them
 	rowWitness     = 'C' // what package witness keeps of past epochs
 	rowEvidence    = 'X' // name → an evidence file
 	rowHeldSince   = 'W' // name → when that was first held, in seconds since 1970

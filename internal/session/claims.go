@@ -52,6 +52,9 @@ func (p *part) page() evidence.Page {
 	return evidence.Page{Epoch: p.epoch, Claims: [2]evidence.BackedClaim{p.agreed[0].Signed(), p.agreed[1].Signed()}, Rows: p.rows}
 }
 
+// manyShards is how many make a watermark cheaper than an entry in each.
+const manyShards = 16
+
 func (r *round) begin() {
 	s := r.s
 	r.Fresh = r.retake != nil
@@ -61,7 +64,9 @@ func (r *round) begin() {
 	}
 	r.leave()
 	r.round, s.rounds[r.ID] = r, r
+	r.MayShare = r.Quiet || len(r.parts) >= min(manyShards, max(2, len(s.shards)))
 	r.ask(r.parts)
+	r.MayShare = false // a member may have kept its watermark from another
 }
 
 func (r *round) ask(parts []*part) {

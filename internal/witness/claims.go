@@ -28,7 +28,13 @@ func (w *Witness) Disputed(from charter.ID, f *frame.Dispute) {
 			return
 		}
 		w.prepare(loop.ForFirm(w.cfg.Checker.Charter().Member(from).Firm), c, claim.Checkpoint.Index, claim.Point, func(l past) {
-			switch p, err := proving.NewFalseClaim(w.cfg.Checker, claim, f.Line, w.earliestRoot(c, claim), l); {
+			p, err := proving.NewFalseClaim(w.cfg.Checker, claim, f.Line, w.earliestRoot(c, claim), l)
+			if err != nil {
+				if later := w.vouchForRuledOut(c, claim, l); later != nil {
+					p, err = proving.NewBrokenWatermark(w.cfg.Checker, claim, f.Line, later, l)
+				}
+			}
+			switch {
 			case err == nil:
 				w.submit(p, nil)
 			case c.Ran().Index >= claim.Point.Index && (!hasState(c, claim.Checkpoint) || errors.Is(err, evidence.ErrTooLarge)):
@@ -36,6 +42,28 @@ func (w *Witness) Disputed(from charter.ID, f *frame.Dispute) {
 			}
 		})
 	}})
+}
+
+// vouchForRuledOut returns the nearest vouch of a claim's process for the first write beyond the claim's ledger, if that is dated below its revision.
+func (w *Witness) vouchForRuledOut(c *store.Copy, claim *evidence.Claim, l past) *epoch.SignedVouch {
+	for index := claim.Point.Index + 1; index <= min(c.Head().Index, claim.Checkpoint.Index+evidence.MaxEntries); index++ {
+		point, _ := c.PointAt(index)
+		e := l.Find(point)
+		if e == nil || uint64(e.Time) >= claim.Query.Through {
+			return nil
+		}
+		if !e.HasWrites() {
+			continue
+		}
+		at := &epoch.SignedVouch{Vouch: epoch.Vouch{Shard: claim.Shard, Epoch: claim.Epoch, Point: point}, By: claim.By}
+		for _, v := range w.othersBy(c, w.recordOf(&at.Vouch, claim.By), at) {
+			if v.Point.Index >= index && c.Has(v.Point) {
+				return v
+			}
+		}
+		return nil
+	}
+	return nil
 }
 
 // examineClaim holds the head of a claim whose ledger or state root is not here against its process's vouches, for as long as

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -40,6 +41,23 @@ const (
 	ClaimRivalLedger = "claim-rival-ledger"
 	ClaimFalseRoot   = "claim-false-root"
 )
+
+// ClaimOldLedger goes on naming the ledger of its first claim, as if a watermark had settled that, and leaves out what has been written since.
+const ClaimOldLedger = "claim-old-ledger"
+
+func claimOldLedger(*Rogue) conduct {
+	first := map[charter.Shard]frame.Claim{}
+	return conduct{claim: func(m *frame.Claim) {
+		old, isKnown := first[m.Shard]
+		if !isKnown || old.Epoch != m.Epoch {
+			first[m.Shard] = *m
+			return
+		}
+		m.Point, m.Checkpoint = old.Point, old.Checkpoint
+		m.Lines = slices.DeleteFunc(slices.Clone(m.Lines), func(l evidence.Line) bool { return l.Revision > old.Settled })
+		m.Rows = slices.DeleteFunc(slices.Clone(m.Rows), func(w reference.Row) bool { return w.Record.Revision > old.Settled })
+	}}
+}
 
 // RewritePast is like omit-key, but strikes only in claims about revisions that are over a minute old.
 const RewritePast = "rewrite-past"

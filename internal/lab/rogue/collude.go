@@ -24,6 +24,7 @@ var plots = map[string]func(*Rogue) conduct{
 	ClaimFarLedger:    omitKeyAnd(func(m *frame.Claim) { m.Point.Index += 1 << 30 }),
 	ClaimRivalLedger:  omitKeyAnd(func(m *frame.Claim) { m.Point.Hash[0]++ }),
 	ClaimFalseRoot:    omitKeyAnd(func(m *frame.Claim) { m.Checkpoint.Root[0]++ }),
+	ClaimOldLedger:    claimOldLedger,
 	RewritePast:       lieInClaims(omitOldKey),
 	Withhold:          withholdResults,
 	LieInFlood:        lieInFlood,

@@ -1,0 +1,137 @@
+package scenariotest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/closing"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/rogue"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/reference/referencetest"
+)
+
+// fallAsleep waits until no shard is in use.
+func (s *scene) fallAsleep() { s.Wait(14 * second) }
+
+// countEntries counts those that leaders send, until the next tampering.
+func (s *scene) countEntries() *int {
+	count := new(int)
+	s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+		if statements, ok := f.(*frame.Statements); ok {
+			*count += len(statements.Entries)
+		}
+		return f
+	})
+	return count
+}
+
+func TestIdleShardsMakeOnlyTheirPulsesThoughTheyAreWatchedAndListed(t *testing.T) {
+	const shards = 14
+	play(t, sim.Setting{Shards: shards}, func(s *scene) {
+		s.fallAsleep()
+		sent, w := s.countEntries(), s.watch(0)
+		for range 12 {
+			s.expectListing(0, "k=old")
+			s.Wait(5 * second)
+		}
+		if entries := *sent / 2; entries < shards/2 || entries > shards+shards/2 {
+			s.Errorf("%d shards have made %d entries in a minute", shards, entries)
+		}
+		s.put(alice, "k", "new")
+		w.expectWithin(second/2, "k=new")
+	})
+}
+
+func TestASleepingShardFailsOverAndComesHomeWithNoCall(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.fallAsleep()
+		s.Kill(a)
+		s.await("it is replaced", 2*second, func() bool { return !s.isSeated(a) })
+		s.Wait(20 * second)
+		s.Start(a)
+		s.await("it is back", 10*second, func() bool { return s.isSeated(a) })
+		s.expect(bob, "k", "old")
+	})
+}
+
+func TestAMemberThatGivesNoWatermarkStopsNoReader(t *testing.T) {
+	for _, hiddenFrom := range (ids{a, b}) {
+		t.Run(fmt.Sprint(hiddenFrom), func(t *testing.T) {
+			play(t, sim.Setting{Shards: 2, Rogue: c}, func(s *scene) {
+				s.fallAsleep()
+				s.Dictate(func(to charter.ID, said epoch.Statement) epoch.Statement {
+					if _, is := said.(*closing.Watermark); is && to == hiddenFrom {
+						return nil
+					}
+					return said
+				})
+				for range 6 {
+					began := s.Wall()
+					if s.expectListing(0, "k=old"); s.Wall().Sub(began) > 1500*time.Millisecond {
+						s.Fatal("a listing took", s.Wall().Sub(began))
+					}
+					s.fallAsleep()
+				}
+			})
+		})
+	}
+}
+
+// A rogue leader has kept a write back. After a listing it offers that with an old time, in each way that it can.
+func TestNoWriteIsSmuggledBelowAWatermark(t *testing.T) {
+	for name, prepare := range map[string]func(*scene) (atClosing bool){
+		"as an entry":  func(*scene) bool { return false },
+		"at a closing": func(*scene) bool { return true },
+		"to members that have restarted": func(s *scene) bool {
+			s.Kill(b, c)
+			return true
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{Shards: 2, Rogue: a}, func(s *scene) {
+				key := referencetest.Key(s.Charter(), 0, "late")
+				write := referencetest.NewClient(s.Charter(), "c1", 0).Put(key, "smuggled")
+				s.fallAsleep()
+				sent := s.countEntries()
+				revision := s.expectListing(0, "k=old")
+				if *sent > 0 {
+					s.Fatal("the listing has not rested on a watermark")
+				}
+				hasTried := s.Smuggle(&frame.Call{Request: write.Request, Value: write.Beside}, prepare(s))
+				s.Start(b, c)
+				s.put(alice, "k", "new")
+				s.put(alice, referencetest.Key(s.Charter(), 0, "other"), "new")
+				s.await("the rogue has tried", 30*second, hasTried)
+				s.Wait(5 * second)
+				s.Kill(a)
+				s.expectListing(revision, "k=old")
+				if s.Epoch().Watermark < 1 {
+					s.Error("the later epochs have not inherited the watermark")
+				}
+			})
+		})
+	}
+}
+
+func TestAClaimThatHidesAWriteBehindAWatermarkIsProven(t *testing.T) {
+	for _, liar := range (ids{a, c}) {
+		t.Run(fmt.Sprint(liar), func(t *testing.T) {
+			play(t, sim.Setting{Rogue: liar}, func(s *scene) {
+				s.Order(rogue.ClaimOldLedger)
+				for range 12 {
+					s.expectListing(0, "k=old")
+				}
+				s.put(alice, "later", "new")
+				for range 12 {
+					s.expectListing(0, "k=old later=new")
+				}
+				s.await("the lie is proven", 10*second, func() bool { return s.Node(b).Docket().IsExposed(liar) })
+				s.expectTrusted(b, a+c-liar, x)
+			})
+		})
+	}
+}
