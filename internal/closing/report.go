@@ -40,12 +40,13 @@ type Flags uint32
 
 // The flags.
 const (
-	Full    Flags = 1 << iota // it has the records: as a member through the base, and otherwise nearly to the newest receipt
-	Whole                     // it is a full member, and has the old versions too
-	Stopped                   // it will never again vouch in this epoch
-	Alone                     // it has stopped with no peer's wish to show
-	Lost                      // it knows that its disk is empty or old for this epoch, and so cannot close it
-	HasEnd                    // it gives its End
+	Full         Flags = 1 << iota // it has the records: as a member through the base, and otherwise nearly to the newest receipt
+	Whole                          // it is a full member, and has the old versions too
+	Stopped                        // it will never again vouch in this epoch
+	Alone                          // it has stopped with no peer's wish to show
+	Lost                           // it knows that its disk is empty or old for this epoch, and so cannot close it
+	HasEnd                         // it gives its End
+	hasWatermark                   // only in the encoding
 	flagsEnd
 )
 
@@ -65,7 +66,11 @@ func (p *Report) Within() (charter.Shard, uint64) { return p.Shard, p.Epoch }
 func (p *Report) Append(b []byte) []byte {
 	id := func(id *charter.ID, b []byte) []byte { return wire.AppendUint(b, *id) }
 	b = wire.AppendUint(wire.AppendUint(append(b, epoch.ReportTag), p.Shard), p.Epoch)
-	b = wire.AppendUint(p.End.Append(wire.AppendUint(b, p.Flags)), p.Watermark)
+	if p.Watermark == 0 {
+		b = p.End.Append(wire.AppendUint(b, p.Flags))
+	} else {
+		b = wire.AppendUint(p.End.Append(wire.AppendUint(b, p.Flags|hasWatermark)), p.Watermark)
+	}
 	b = wire.AppendList(wire.AppendList(b, p.Complains, id), p.Asks, id)
 	b = wire.AppendList(b, p.Marks, func(m *Mark, b []byte) []byte { return wire.AppendUint(id(&m.Server, b), m.Epoch) })
 	b = wire.AppendList(b, p.Wishes, (*epoch.Seats).Append)
@@ -77,8 +82,11 @@ func (p *Report) Read(r *wire.Reader) {
 	id := func(id *charter.ID, r *wire.Reader) { *id = charter.ID(r.Uint32()) }
 	epoch.ReadTag(r, epoch.ReportTag)
 	p.Shard, p.Epoch, p.Flags = epoch.ReadShard(r), r.Uint(), Flags(r.UintBelow(uint64(flagsEnd)))
-	p.End.Read(r)
-	p.Watermark = reference.Time(r.UintBelow(reference.EndOfTime))
+	if p.End.Read(r); p.Is(hasWatermark) {
+		if p.Flags, p.Watermark = p.Flags&^hasWatermark, reference.Time(r.UintBelow(reference.EndOfTime)); p.Watermark == 0 {
+			r.Fail("a watermark of zero")
+		}
+	}
 	p.Complains, p.Asks = wire.ReadList(r, maxNamed, id), wire.ReadList(r, maxNamed, id)
 	p.Marks = wire.ReadList(r, maxNamed, func(m *Mark, r *wire.Reader) {
 		id(&m.Server, r)

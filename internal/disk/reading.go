@@ -22,6 +22,7 @@ type reading struct {
 	layers  []*layer // oldest first; the index may have the first few as well
 	index   pebble.Reader
 	seeker  *pebble.Iterator // on the index, while keys are looked up in order
+	spare   *spareIterator   // or nil
 	pending *batch
 	readers *atomic.Int32
 }
@@ -363,11 +364,11 @@ func (r *reading) Scan(lo, hi []byte, each func(key, value []byte) bool) error {
 		return len(recent) > 0
 	}
 
-	it, err := r.index.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: hi})
+	it, done, err := r.iterate(from, hi)
 	if err != nil {
 		return r.d.cannotRead(err)
 	}
-	it.First()
+	it.SeekGE(from)
 	for more := true; more && err == nil && it.Error() == nil && (hasRecent() || it.Valid()); {
 		if !it.Valid() || len(recent) > 0 && bytes.Compare(recent[0], it.Key()) < 0 {
 			more, err = r.visit(recent[0], nil, lo, hi, each)
@@ -386,7 +387,7 @@ func (r *reading) Scan(lo, hi []byte, each func(key, value []byte) bool) error {
 			it.Next()
 		}
 	}
-	return r.d.cannotRead(cmp.Or(err, it.Close()))
+	return r.d.cannotRead(cmp.Or(err, done()))
 }
 
 // visit lays the layers over what the index has for a row or a page, which is nil

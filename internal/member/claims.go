@@ -55,7 +55,7 @@ func (m *Member) Hurry(revision uint64, latest reference.Time, mayShare bool) bo
 	if l == nil || m.state != Open || revision <= l.wanted || revision > max(l.newestClock, uint64(latest)) {
 		return false
 	}
-	if mayShare && revision > l.newestClock && m.hasNoFinalLock() && (revision <= uint64(m.agreedWatermark()) || m.crew.want(reference.Time(revision))) {
+	if mayShare && revision > l.newestClock && m.hasNoFinalLock() && (m.IsWatermarked(revision) || m.crew.want(reference.Time(revision))) {
 		return false
 	}
 	if l.firstWanted <= m.copy.Settled() {
@@ -110,3 +110,6 @@ func (m *Member) FirstChange(q *reference.Query) uint64 {
 	}
 	return m.copy.FirstChange(q)
 }
+
+// IsWatermarked reports whether all three members have given a watermark through a revision. That takes no Step of this one.
+func (m *Member) IsWatermarked(revision uint64) bool { return uint64(m.agreedWatermark()) >= revision }

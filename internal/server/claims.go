@@ -38,6 +38,8 @@ type claimsAsk struct {
 	query        wire.Hash
 	bytes        int
 	at, lookedAt time.Duration
+	lookedIn     uint64           // the first of the shards' steps that the last look has not seen
+	hasCome      bool             // the revision had, by then
 	allowedBy    *charter.Charter // the last version that was found to let the client read it all
 
 	waiting, ready []frame.Part
@@ -106,7 +108,7 @@ func (r *readers) step() {
 	}
 	isLate := func() bool { return r.n.setup.Now()-began >= claimSlice }
 	for a := r.next(); a != nil; a = r.next() {
-		if r.answer(a, clock, isLate); isLate() {
+		if r.n.store.WalkMany(func() { r.answer(a, clock, isLate) }); isLate() {
 			r.wake()
 			break
 		}
@@ -143,15 +145,22 @@ func (r *readers) look(a *claimsAsk, now time.Duration, clock reference.Time) {
 	if !isDue && ahead > 0 {
 		return
 	}
-	waits := 0
+	// All are looked at first, once more when the revision has come, and from then on now and again. In between only those with news are.
+	isFull := a.lookedIn == 0 || ahead <= 0 && (isDue || !a.hasCome)
+	since, waits := a.lookedIn, 0
+	a.lookedIn, a.hasCome = r.n.shards.steps+1, ahead <= 0
 	for i := range len(a.waiting) - a.gathered {
-		if p := &a.waiting[i]; r.await(a, p, clock) && (!isDue || r.isWorthWaiting(a, p, clock)) {
+		p := &a.waiting[i]
+		sh := r.n.shards.byShard[p.Shard]
+		isUnchanged := !isFull && sh != nil && sh.steppedIn < since && (ahead > 0 || !sh.IsWatermarked(a.Query.Through))
+		if isUnchanged || r.await(a, p, clock) && (!isDue || r.isWorthWaiting(a, p, clock)) {
 			a.waiting[i], a.waiting[waits] = a.waiting[waits], *p
 			waits++
 		}
 	}
 	if a.gathered = len(a.waiting) - waits; isDue || waits == 0 {
 		a.lookedAt, a.ready, a.waiting, a.gathered = now, append(a.ready, a.waiting[waits:]...), a.waiting[:waits], 0
+		slices.SortFunc(a.ready, func(p, q frame.Part) int { return cmp.Compare(p.Shard, q.Shard) })
 	}
 }
 

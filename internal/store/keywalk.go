@@ -50,7 +50,7 @@ func (w *walker) scanKeys(from, to string, each func(*version)) (next string) {
 	var v version
 	var escaped []byte
 	start, count := len(w.prefix(rowByKey)), 0
-	w.store.scan(bytes.Clone(w.byKey([]byte(from), 0)), bytes.Clone(w.byKey([]byte(to), 0)), func(row, slot []byte) bool {
+	w.store.scanKeys(bytes.Clone(w.byKey([]byte(from), 0)), bytes.Clone(w.byKey([]byte(to), 0)), func(row, slot []byte) bool {
 		if key := row[start : len(row)-revisionSize-endSize]; !bytes.Equal(key, escaped) {
 			if count > 0 {
 				each(&v)

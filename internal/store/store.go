@@ -17,6 +17,8 @@ import (
 // A failure is sticky, whether it is the disk's or a call that breaks its method's rules. The method returns
 // its zero value, and the owner asks [Store.Err] before it commits, signs or sends anything.
 type Store struct {
+	walking disk.Reader // during [Store.WalkMany]
+
 	disk    disk.Disk
 	checker *charter.Checker
 	err     error

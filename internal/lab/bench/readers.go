@@ -24,16 +24,18 @@ type Readers struct {
 	PageWorst    float64 `json:"page_worst_ms,omitempty"`
 	TagPageP50   float64 `json:"tag_page_p50_ms,omitempty"`
 	TagPageWorst float64 `json:"tag_page_worst_ms,omitempty"`
+	// A short page has shortKeys keys, of all shards.
+	ShortPageP50 float64 `json:"short_page_p50_ms,omitempty"`
 }
 
-const pageKeys = 1000
+const pageKeys, shortKeys = 1000, 10
 
 func (r *Readers) describe() (text string) {
 	if r.Changes > 0 {
 		text += fmt.Sprintf("watchers     %d changes; median %.1f ms, 99%% within %.1f ms\n", r.Changes, r.WatchP50, r.WatchP99)
 	}
 	if r.PageP50 > 0 {
-		text += fmt.Sprintf("pages        median %.1f ms, worst %.1f ms; within a tag %.1f ms and %.1f ms\n", r.PageP50, r.PageWorst, r.TagPageP50, r.TagPageWorst)
+		text += fmt.Sprintf("pages        median %.1f ms, worst %.1f ms; within a tag %.1f ms and %.1f ms; of ten keys %.1f ms\n", r.PageP50, r.PageWorst, r.TagPageP50, r.TagPageWorst, r.ShortPageP50)
 	}
 	return text
 }
@@ -99,9 +101,12 @@ func follow(ctx context.Context, watch Watch, ending <-chan struct{}, delays *hd
 // list times pages of the load's keys, and then of keys that it stores under one tag.
 func (b *Bench) list(ctx context.Context, r *Report) error {
 	tag := fmt.Sprintf("{%d}", time.Now().UnixNano())
-	all, err := b.timePages(ctx, func(i int) reference.Span {
+	untagged := func(i int) reference.Span {
 		return reference.Span{From: string([]byte{byte(i * 128 / b.Pages)}), To: reference.EndOfKeys}
-	})
+	}
+	all, err := b.timePages(ctx, pageKeys, untagged)
+	short, shortErr := b.timePages(ctx, shortKeys, untagged)
+	r.ShortPageP50, err = percentileMillis(short, 50), errors.Join(err, shortErr)
 	var puts errgroup.Group
 	puts.SetLimit(64)
 	tagged := func(i int) string { return fmt.Sprintf("%s%010d", tag, i) }
@@ -114,21 +119,21 @@ func (b *Bench) list(ctx context.Context, r *Report) error {
 	if err := errors.Join(err, puts.Wait()); err != nil {
 		return err
 	}
-	one, err := b.timePages(ctx, func(i int) reference.Span {
+	one, err := b.timePages(ctx, pageKeys, func(i int) reference.Span {
 		return reference.Span{From: tagged(i * pageKeys), To: reference.Prefix([]byte(tag)).To}
 	})
 	r.PageP50, r.PageWorst, r.TagPageP50, r.TagPageWorst = percentileMillis(all, 50), percentileMillis(all, 100), percentileMillis(one, 50), percentileMillis(one, 100)
 	return err
 }
 
-func (b *Bench) timePages(ctx context.Context, spanOf func(page int) reference.Span) (*hdrhistogram.Histogram, error) {
+func (b *Bench) timePages(ctx context.Context, keys int, spanOf func(page int) reference.Span) (*hdrhistogram.Histogram, error) {
 	waits := newDelays()
 	for i := range b.Pages {
 		began := time.Now()
-		page, err := b.clients[0].Range(ctx, client.Range{Span: spanOf(i), Limit: pageKeys})
+		page, err := b.clients[0].Range(ctx, client.Range{Span: spanOf(i), Limit: keys})
 		if err != nil {
 			return waits, err
-		} else if len(page.Records) != pageKeys {
+		} else if len(page.Records) != keys {
 			return waits, fmt.Errorf("a page has only %d keys: store more with --keys", len(page.Records))
 		}
 		_ = waits.RecordValue(time.Since(began).Microseconds()) // a page times out long before an hour

@@ -120,6 +120,11 @@ var plants = []plant{
 	without("sync-epoch", 1, before(member, "m.srv.Save(", "if m.epoch.Number > 2 { return }")),
 	without("drop-beyond", 1, never(member, "«m.copy.Head().Index > e.Base.Index»")),
 
+	// Watermarks.
+	aimed("below-watermark", "TestNoWriteIsSmuggledBelowAWatermark", never("internal/member/ledger.go", "«e.Time < m.watermark()»")),
+	aimed("sync-watermark", "TestNoWriteIsSmuggledBelowAWatermark", before("internal/server/watermarks.go", "if t == 0 {", "return")),
+	aimed("inherit-watermark", "TestNoWriteIsSmuggledBelowAWatermark", before(closer, "next := epoch.Epoch{", "watermark = 0")),
+
 	// Old disks.
 	without("knows-empty", 8, always(member, "case «m.srv.IsHeirOf(e.Seats[seat].Incarnation)»")),
 	without("knows-old", 8, never(rows, "«s.Number > r.newest[s.Incarnation]»")),
