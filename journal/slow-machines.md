@@ -20,6 +20,8 @@ Two of 20 simulated servers are slow, beside a calm p99 of 10 ms. These are the 
 
 The second row is the gain of the server's own word, and the third that of counting. When one server after another stood still for 400 ms, the slowest call took 411 ms, before and after.
 
+With scarce simulated processors and a calm p99 of 68 ms, two servers at half speed kept their seats, and the p99 was 94 to 106 ms. At a tenth they lost them within 5 s, and it was then 84 ms. That is one trial, and no test keeps it.
+
 On real processes, 20 servers took 3,000 calls a second on eight cores of a quiet machine, three runs each in turns. The calm p99 was 13 to 35 ms, and no call failed. The host withheld 5% in the first run from before, and under 2% in the rest.
 
 | Stopped by signals | Before | After |
@@ -52,7 +54,7 @@ In the simulator that ended the 4 needless epochs of that trial, and a site that
 
 **A councillor whose timer had raced stayed out.** By its timer every colleague's reply was stale, so it steered by nobody, and each time that its promise ran out it jumped to its timer and promised again.
 Now only the others move on a number whose promise has run out. Rejected: letting it forget its number, as after a lost disk. Readers keep its old promise, so an honest councillor that was alone ahead would become a second faulty one.
-A timer that is only somewhat fast, while its councillor is cut off, still gains for as long as the cut lasts.
+`blackbox -only time-councillor-timer` then passed with three seeds of three. A timer that is only somewhat fast, while its councillor is cut off, still gains for as long as the cut lasts.
 
 **With four firms, a server cut off from the councillors and another's crash stopped writes.** Its peers now [pass its polls on](../internal/server/timerelay.go), but only if it cannot be replaced.
 Rejected: taking the time from two peers' stamps, or from its own timer. Either changes the rules that `model/time` checks, whereas a signed reply is only a slower one. Leases are not passed on, so this lasts for ten minutes.

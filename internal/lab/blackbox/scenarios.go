@@ -122,7 +122,7 @@ func scenarios(lies []behaviour) []scenario {
 var alwaysInCI = []string{"power-cut-small", "amnesia-old", "two-wipes", "wrong-value", "fork", "pay-crash", "pay-crook"}
 
 // knownToBreak names those that break a promise by an open bug, which docs/known-issues.md lists. -ci leaves them out.
-var knownToBreak = []string{"pay-overload", "firm-returns", "time-councillor-timer"}
+var knownToBreak = []string{"pay-overload", "firm-returns"}
 
 // shareForCI returns the scenarios that are always played, and so many others as the seed draws. They keep their order.
 func shareForCI(all []scenario, seed uint64, others int) []scenario {
