@@ -65,7 +65,7 @@ func TestPingsAndCouncillorsPassFramesThatAreHeldBack(t *testing.T) {
 	open, to, peerID := opener(t, c, keys), transport.Peer{Member: c.Servers()[0]}, c.Servers()[1]
 	server := open(to.Member)
 	peer, councillor := open(peerID), open(c.Councillors()[c.Member(peerID).Firm])
-	server.SetInterval(time.Millisecond)
+	server.SetRound(time.Millisecond)
 	for range 2 * queued {
 		peer.Send(to, new(frame.StatusAsk))
 	}

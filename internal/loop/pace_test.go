@@ -14,40 +14,40 @@ func queueing(share float64) tuning.Load {
 }
 
 func TestAProcessThatFillsItsProcessorsBatchesThoughItNeverWaits(t *testing.T) {
-	p := Pace{Shortest: time.Millisecond, Longest: 10 * time.Millisecond}
+	p := Pace{}
 	for now := time.Duration(0); now < 5*time.Second; now += readLoadEvery {
 		p.note(now, tuning.Load{Use: 0.9})
 	}
-	if p.Interval() != p.Longest {
-		t.Errorf("the interval is %v", p.Interval())
+	if p.round != longestRound {
+		t.Errorf("a round is %v", p.round)
 	}
 }
 
 // The machine here has some work that no batching saves, and some for each batch.
 func TestThePaceSettlesWithoutSwinging(t *testing.T) {
-	p, now := Pace{Shortest: time.Millisecond, Longest: 10 * time.Millisecond}, time.Duration(0)
+	p, now := Pace{}, time.Duration(0)
 	for _, c := range []struct {
 		work, batchMillis float64
 		least, most       time.Duration
 	}{
-		{0.1, 0.2, 0, 0},
-		{0.3, 2, 3 * time.Millisecond, 6 * time.Millisecond},
-		{0.9, 1, 10 * time.Millisecond, 10 * time.Millisecond},
-		{0.1, 0.2, 0, 0},
+		{0.1, 0.1, 0, 0},
+		{0.25, 1, 6 * time.Millisecond, 6 * time.Millisecond},
+		{0.9, 1, longestRound, longestRound},
+		{0.1, 0.1, 0, 0},
 	} {
 		for began := now; now < began+6*time.Second; now += time.Millisecond {
 			if p.due(now) {
-				p.note(now, queueing(c.work+c.batchMillis/(1000*max(p.Interval(), p.Shortest).Seconds())))
+				p.note(now, queueing(c.work+c.batchMillis/(1000*max(p.round, leastWanted).Seconds())))
 			}
-			if got := p.Interval(); now >= began+2*time.Second && (got < c.least || got > c.most) {
-				t.Fatalf("%+v: the interval is %v after %v", c, got, now-began)
+			if got := p.round; now >= began+2*time.Second && (got < c.least || got > c.most) {
+				t.Fatalf("%+v: a round is %v after %v", c, got, now-began)
 			}
 		}
 	}
 }
 
 func TestThePaceFollowsASurgeAtOnceButNotABurst(t *testing.T) {
-	p, now := Pace{Shortest: time.Millisecond, Longest: 10 * time.Millisecond}, time.Duration(0)
+	p, now := Pace{}, time.Duration(0)
 	run := func(share float64, lasts time.Duration) {
 		for end := now + lasts; now < end; {
 			if now += time.Millisecond; p.due(now) {
@@ -56,25 +56,25 @@ func TestThePaceFollowsASurgeAtOnceButNotABurst(t *testing.T) {
 		}
 	}
 	run(0.2, time.Minute)
-	if run(1, 50*time.Millisecond); p.Interval() > 2*time.Millisecond {
-		t.Errorf("after a burst of 50 ms, the interval is %v", p.Interval())
+	if run(1, 50*time.Millisecond); p.round > shortestRound {
+		t.Errorf("after a burst of 50 ms, a round is %v", p.round)
 	}
 	run(0.2, time.Second)
-	if run(1, 100*time.Millisecond); p.Interval() < 5*time.Millisecond {
-		t.Errorf("100 ms into a surge, the interval is %v", p.Interval())
+	if run(1, 100*time.Millisecond); p.round < longestRound/2 {
+		t.Errorf("100 ms into a surge, a round is %v", p.round)
 	}
 }
 
 func TestThePaceGoesBeyondItsLongestOnlyWhileThatLeavesTheMachineFull(t *testing.T) {
-	p, now := Pace{Shortest: time.Millisecond, Longest: 6 * time.Millisecond, Utmost: 20 * time.Millisecond}, time.Duration(0)
+	p, now := Pace{mayGoOn: true}, time.Duration(0)
 	settle := func(share float64) time.Duration {
 		for range 50 {
 			now += readLoadEvery
 			p.note(now, queueing(share))
 		}
-		return p.Interval()
+		return p.round
 	}
-	if full, busy := settle(1), settle(0.65); full != p.Utmost || busy > p.Longest {
-		t.Errorf("the interval is %v on a full machine, and %v on a busy one", full, busy)
+	if full, busy := settle(1), settle(0.5); full != utmostRound || busy > longestRound {
+		t.Errorf("a round is %v on a full machine, and %v on a busy one", full, busy)
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"quayside.example/ledgerwatch/internal/tuning"
 )
 
-// A crowded owner answers in batches, so it may as well hear in batches. Once in each batch
-// interval, one goroutine sweeps: it reads all that has come, and checks its signatures together. It does
+// A crowded owner answers in batches, so it may as well hear in batches. At each step
+// of a round, one goroutine sweeps: it reads all that has come, and checks its signatures together. It does
 // a bounded amount for each firm. The rest is left to the connections' own goroutines,
 // where it holds up nobody else.
 const (
@@ -40,12 +40,15 @@ type sweeper struct {
 	*Loop
 	conns   *transport.Sweeper
 	isFirst bool
-	begun   chan struct{} // signalled when the interval stops being 0
+	steps   []moment
+	alarm   *tuning.Alarm
+	begun   chan struct{} // signalled when rounds begin
 	// unrun has a token for each sweep that the owner has yet to run. A server's sweeps wait for
 	// it, so that its senders are held back. A client's may be one ahead, and overlap with its work.
 	unrun chan struct{}
 
 	// These belong to the goroutine that sweeps.
+	step    Step
 	batch   *charter.Batch
 	heard   []heard
 	spent   transport.PerFirm[spent]
@@ -60,58 +63,16 @@ type heard struct {
 type spent struct{ bytes, signatures int }
 
 func (l *Loop) startSweeper(conns *transport.Sweeper) {
-	ahead := 2
+	ahead, steps := 2, clientSteps
 	if l.isServer() {
-		ahead = 1
+		ahead, steps = 1, serverSteps
 	}
 	b := &sweeper{
 		Loop: l, conns: conns, isFirst: len(l.sweepers) == 0, begun: make(chan struct{}, 1), unrun: make(chan struct{}, ahead),
-		batch: l.Checker.NewBatch(), keptOut: map[charter.ID]time.Duration{},
+		steps: steps, alarm: tuning.NewAlarm(), batch: l.Checker.NewBatch(), keptOut: map[charter.ID]time.Duration{},
 	}
 	l.sweepers = append(l.sweepers, b)
 	l.jobs.Go(b.run)
-}
-
-// SetInterval has most frames come together, in events with Sweep set. Each sweeper posts one
-// in every interval, even if it is empty. With 0, frames come as they arrive.
-func (l *Loop) SetInterval(interval time.Duration) {
-	if was := l.interval.Swap(int64(interval)); was != 0 || interval == 0 {
-		return
-	}
-	for _, b := range l.sweepers {
-		select {
-		case b.begun <- struct{}{}:
-		default:
-		}
-	}
-}
-
-func (b *sweeper) run() {
-	defer b.conns.End()
-	take, deliver, alarm := b.take, b.deliver, tuning.NewAlarm()
-	defer alarm.Close()
-	for last := b.Now(); ; {
-		interval := time.Duration(b.interval.Load())
-		if interval == 0 {
-			b.conns.End()
-			select {
-			case <-b.stop:
-				return
-			case <-b.begun:
-				last = b.Now()
-				continue
-			}
-		}
-		alarm.Sleep(last + interval - b.Now())
-		select {
-		case <-b.stop:
-			return
-		case b.unrun <- struct{}{}:
-		}
-		last = b.Now()
-		b.spent.Clear()
-		b.conns.Sweep(take, deliver)
-	}
 }
 
 // take reports whether a frame could be given a place and be decoded, with no waiting and within its firm's part of the sweep.
@@ -170,7 +131,7 @@ func (b *sweeper) deliver() {
 	}
 	clear(b.heard)
 	b.heard = b.heard[:0]
-	b.Post(Event{Sweep: true, First: b.isFirst, events: events, unrun: b.unrun})
+	b.Post(Event{Sweep: true, Step: b.step, events: events, unrun: b.unrun})
 }
 
 // decodeAgain looks for the frames that spoiled a batch. Such a frame may be valid, as an entry can hold a badly signed request.

@@ -30,7 +30,7 @@ func TestAForgeryInASweepIsDroppedAndSpoilsNothingElse(t *testing.T) {
 		clients[id].Send(transport.Peer{Member: server}, f)
 	}
 
-	l.SetInterval(10 * time.Millisecond)
+	l.SetRound(10 * time.Millisecond)
 	for round, deadline := 0, time.After(time.Minute); round < 20; round++ {
 		write(honest, false)
 		write(forger, round >= 10)
@@ -81,7 +81,7 @@ func TestSeveralSweepersKeepEachServersFramesInOrder(t *testing.T) {
 	}
 	next, deadline := map[charter.ID]uint64{}, time.After(time.Minute)
 	for round := range rounds {
-		client.SetInterval(time.Duration(min(round%10, 1)) * time.Millisecond)
+		client.SetRound(time.Duration(min(round%10, 1)) * time.Millisecond)
 		var frames []frame.Outgoing
 		for i := range each {
 			for _, id := range servers {

@@ -88,6 +88,9 @@ func (f *fairQueue) expire(srv *Server) {
 	}
 }
 
+// HoldsCalls reports whether any Member has calls that wait, or entries of its own with no receipt.
+func (s *Server) HoldsCalls() bool { return s.backlog > 0 }
+
 // A queue holds calls that wait, and counts them in their server's backlog.
 type queue struct {
 	calls []call

@@ -40,12 +40,8 @@ const (
 )
 
 const (
-	// The batch interval lies between these, by the process's own backlog.
-	shortestInterval, longestInterval = 500 * time.Microsecond, 6 * time.Millisecond
 	// What a batch may spend on filling and catching up lies between these.
 	shortestSlice, longestSlice = 2 * time.Millisecond, 20 * time.Millisecond
-	// With thin frames it goes on to this.
-	utmostInterval = 20 * time.Millisecond
 	// calmFor is how long a server goes on batching after its last busy batch.
 	calmFor = 56 * time.Millisecond
 	// receiptsWithin bounds how long a backup waits for the receipts of the writes before it. That leaves time to replace a member.

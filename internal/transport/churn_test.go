@@ -59,7 +59,7 @@ func TestASweepLeavesCostlyRecordsToTheirConnection(t *testing.T) {
 	c := churner{secret: must(hex.DecodeString(strings.Fields(line)[1]))}
 
 	sweep := func() {
-		server.sweepers[0].Sweep(func(Peer, []byte) bool {
+		server.sweepers[0].Sweep(everyPeer, func(Peer, []byte) bool {
 			t.Error("a sweep read the whole frame")
 			return false
 		}, func() {})

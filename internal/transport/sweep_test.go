@@ -21,7 +21,7 @@ func (n *node) sweepAll(t *testing.T, want func([]byte) bool) (sweeps, taken *at
 		defer n.sweepers[0].End()
 		for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
 			var heard []arrival
-			n.sweepers[0].Sweep(func(from Peer, frame []byte) bool {
+			n.sweepers[0].Sweep(everyPeer, func(from Peer, frame []byte) bool {
 				if !want(frame) {
 					return false
 				}
@@ -99,7 +99,7 @@ func TestFramesBehindOneThatIsNotTakenWaitForNoFurtherSweep(t *testing.T) {
 	defer sweeper.End()
 	conn := u.start(c1).dial(t, server)
 	offered := 0
-	sweep := func() { sweeper.Sweep(func(Peer, []byte) bool { offered++; return false }, func() {}) }
+	sweep := func() { sweeper.Sweep(everyPeer, func(Peer, []byte) bool { offered++; return false }, func() {}) }
 	sweep()
 	const frames = 200
 	for i := range frames {
@@ -118,3 +118,5 @@ func TestFramesBehindOneThatIsNotTakenWaitForNoFurtherSweep(t *testing.T) {
 		t.Errorf("%d frames took %d sweeps", frames, offered)
 	}
 }
+
+func everyPeer(Peer) bool { return true }

@@ -1,7 +1,6 @@
 package tuning
 
 import (
-	"errors"
 	"os"
 	"syscall"
 	"time"
@@ -15,39 +14,45 @@ import (
 type Alarm struct {
 	file *os.File // nil if the kernel has refused one
 	raw  syscall.RawConn
-	fd   uintptr
 	in   transfer
 	rung [8]byte
+
+	instead *time.Timer // of the file
 }
 
 // NewAlarm returns an Alarm, which must be closed.
 func NewAlarm() *Alarm {
-	a := &Alarm{in: transfer{trap: syscall.SYS_READ}}
-	if fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC); err == nil {
-		a.file, a.fd, a.in.try = os.NewFile(uintptr(fd), "alarm"), uintptr(fd), a.in.attempt
-		a.raw, _ = a.file.SyscallConn() // it fails only for a nil file
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return &Alarm{instead: time.NewTimer(time.Hour)}
 	}
+	a := &Alarm{file: os.NewFile(uintptr(fd), "alarm"), in: transfer{trap: syscall.SYS_READ}}
+	a.in.try = a.in.attempt
+	a.raw, _ = a.file.SyscallConn() // it fails only for a nil file
 	return a
 }
 
-// Sleep is [time.Sleep].
-func (a *Alarm) Sleep(d time.Duration) {
-	if d > 0 && (a.file == nil || a.wait(d) != nil) {
-		time.Sleep(d)
+// Set has the alarm ring after some time, and not when it was to. Any goroutine may call it.
+func (a *Alarm) Set(d time.Duration) {
+	if a.file == nil {
+		a.instead.Reset(d)
+		return
 	}
-}
-
-func (a *Alarm) wait(d time.Duration) error {
-	after := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}
-	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, a.fd, 0, uintptr(unsafe.Pointer(&after)), 0, 0, 0); errno != 0 {
-		return errno
-	}
+	after := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(d, 1)))}
+	_ = a.raw.Control(func(fd uintptr) { // if either fails, the deadline rings
+		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&after)), 0, 0, 0)
+	})
 	// With no timer of Go's ahead, its monitor thread sleeps until the next sync wakes it, and then looks every 20 µs.
 	_ = a.file.SetReadDeadline(time.Now().Add(d))
-	if _, err := a.in.move("read", a.rung[:], a.raw.Read); !errors.Is(err, os.ErrDeadlineExceeded) {
-		return err
+}
+
+// Wait returns once the alarm has rung.
+func (a *Alarm) Wait() {
+	if a.file == nil {
+		<-a.instead.C
+	} else {
+		_, _ = a.in.move("read", a.rung[:], a.raw.Read) // the deadline is as good as a ring
 	}
-	return nil
 }
 
 // Close gives the kernel its timer back.

@@ -225,6 +225,9 @@ func (r *Rogue) Closed(peer transport.Peer) { r.node.Closed(peer) }
 // TakesCalls implements server.Core.
 func (r *Rogue) TakesCalls() bool { return r.node.TakesCalls() }
 
+// AwaitsVouches implements [server.Core].
+func (r *Rogue) AwaitsVouches() bool { return r.node.AwaitsVouches() }
+
 // BeginSnapshot implements server.Core.
 func (r *Rogue) BeginSnapshot() func() *server.Snapshot { return r.node.BeginSnapshot() }
 

@@ -1,0 +1,147 @@
+package loop
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/transport"
+)
+
+// Busy processes work in rounds, which begin at the same moments of the wall clock everywhere. Clients send just before a round
+// begins. Servers then take all those calls together, then all the entries that the calls have caused, and sync once for both.
+// So a write takes about one round, where it would wait at each hop for batches that begin at any time (journal/rounds.md).
+//
+// Clocks bear only on speed. A frame that misses its step is read at a later one.
+
+// The moments of a round's steps, in hundredths of it.
+const (
+	// A server sweeps for calls, and then for entries and late calls. It sweeps for vouches only if its owner asks.
+	callsAt, entriesAt = 0, 30
+	// A client sends, and hears at the other moments.
+	sendsAt = 75
+)
+
+var (
+	vouchesAt   = []moment{50, 66, 82}
+	serverSteps = []moment{callsAt, entriesAt}
+	clientHears = []moment{0, 30, 50, 82}
+	clientSteps = append([]moment{sendsAt}, clientHears...)
+)
+
+// A moment recurs in every round.
+type moment int
+
+// since returns how long ago it last came.
+func (m moment) since(round time.Duration, wall time.Time) time.Duration {
+	return (time.Duration(wall.UnixNano()) + round - round*time.Duration(m)/100) % round
+}
+
+// untilNext returns how long it is until the next of some moments.
+func untilNext(round time.Duration, wall time.Time, moments ...moment) time.Duration {
+	wait := round
+	for _, m := range moments {
+		wait = min(wait, round-m.since(round, wall))
+	}
+	return wait
+}
+
+// A Step is what is due at one sweep. A sweep that is late has all that it has missed.
+type Step struct {
+	// Sends says that a client is to send its calls.
+	Sends bool
+	// HoldsSync says that the entries of other leaders are about to come to a server, and that one sync will do for all.
+	HoldsSync bool
+
+	hearsServers, hearsClients bool
+}
+
+func (s Step) hears(sender *charter.Member) bool {
+	return s.hearsServers && (s.hearsClients || sender.Role != charter.Client)
+}
+
+// stepBetween returns what has fallen due since the last sweep. If the clock has gone back, everything has.
+func stepBetween(last, now time.Time, round time.Duration, isServer bool) Step {
+	elapsed := time.Duration(now.UnixNano() - last.UnixNano())
+	hasCome := func(moments ...moment) bool {
+		for _, m := range moments {
+			if elapsed < 0 || m.since(round, now) < elapsed {
+				return true
+			}
+		}
+		return false
+	}
+	if !isServer {
+		return Step{Sends: hasCome(sendsAt), hearsServers: hasCome(clientHears...)}
+	}
+	s := Step{HoldsSync: hasCome(callsAt) && !hasCome(entriesAt), hearsClients: hasCome(serverSteps...)}
+	s.hearsServers = s.hearsClients || hasCome(vouchesAt...)
+	return s
+}
+
+// SetRound has most frames come together, in events with Sweep set. Each sweeper posts one at
+// every step, even if it is empty. With 0, frames come as they arrive.
+func (l *Loop) SetRound(round time.Duration) {
+	if was := l.round.Swap(int64(round)); was != 0 || round == 0 {
+		return
+	}
+	for _, b := range l.sweepers {
+		select {
+		case b.begun <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// SweepForVouches asks for one more sweep at a server, if there is a moment for that before the next one.
+func (l *Loop) SweepForVouches() {
+	round, wall := time.Duration(l.round.Load()), l.Wall()
+	if round == 0 {
+		return
+	}
+	if wait := untilNext(round, wall, vouchesAt...); wait < untilNext(round, wall, serverSteps...) {
+		l.sweepers[0].alarm.Set(wait)
+	}
+}
+
+// run sweeps at each step.
+func (b *sweeper) run() {
+	defer b.conns.End()
+	defer b.alarm.Close()
+	take, deliver := b.take, b.deliver
+	hears := func(from transport.Peer) bool { return b.step.hears(b.Checker.Charter().Member(from.Member)) }
+	for last := b.Wall(); b.awaitRounds(); {
+		select {
+		case <-b.stop:
+			return
+		case b.unrun <- struct{}{}:
+		}
+		round, now := time.Duration(b.round.Load()), b.Wall()
+		if b.step = (Step{}); round != 0 {
+			b.step, last = stepBetween(last, now, round, b.isServer()), now
+			b.step.Sends = b.step.Sends && b.isFirst
+			b.alarm.Set(untilNext(round, now, b.steps...)) // before the owner can ask for an earlier one
+		}
+		if b.step == (Step{}) {
+			<-b.unrun
+		} else {
+			b.spent.Clear()
+			b.conns.Sweep(hears, take, deliver)
+		}
+		if round != 0 {
+			b.alarm.Wait()
+		}
+	}
+}
+
+// awaitRounds leaves the connections to their own goroutines while there are no rounds. It reports whether the loop is still open.
+func (b *sweeper) awaitRounds() bool {
+	for b.round.Load() == 0 {
+		b.conns.End()
+		select {
+		case <-b.stop:
+			return false
+		case <-b.begun:
+		}
+	}
+	return true
+}
