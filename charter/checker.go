@@ -27,6 +27,23 @@ type memory struct {
 	mu    sync.Mutex
 	good  [][2]wire.Hash
 	added int
+	// Nearly every signature that comes again does so within a batch or two. These are found with no hashing, in memory that the processor has at hand.
+	recent [64]signed
+}
+
+// signed is all that a signature's being good depends on.
+type signed struct {
+	founded int // a union shares the memory with its predecessors
+	member  ID
+	purpose keys.Purpose
+	digest  wire.Hash
+	sig     keys.Signature
+}
+
+func (s *signed) name() wire.Hash {
+	var buf [128]byte
+	b := wire.AppendUint(wire.AppendCount(buf[:0], s.founded), s.member)
+	return wire.Sum(append(append(append(b, s.digest[:]...), s.sig[:]...), s.purpose...))
 }
 
 // places returns where a name may be, the newer of the two first.
@@ -34,10 +51,19 @@ func (m *memory) places(name wire.Hash) *[2]wire.Hash {
 	return &m.good[binary.LittleEndian.Uint32(name[:])&uint32(len(m.good)-1)]
 }
 
-func (m *memory) knows(name wire.Hash) bool {
+// knows reports whether a signature is remembered as good. If not, it returns the name by which to remember it.
+func (m *memory) knows(s *signed) (name wire.Hash, isKnown bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return slices.Contains(m.places(name)[:], name)
+	recent := &m.recent[int(s.sig[0])%len(m.recent)]
+	if *recent == *s {
+		return name, true
+	}
+	name = s.name()
+	if isKnown = slices.Contains(m.places(name)[:], name); isKnown {
+		*recent = *s
+	}
+	return name, isKnown
 }
 
 func (m *memory) remember(names ...wire.Hash) {
@@ -87,11 +113,8 @@ func (c *Checker) Signed(member ID, purpose keys.Purpose, digest wire.Hash, sig 
 	if m == nil {
 		return false
 	}
-	var buf [128]byte
-	b := wire.AppendUint(wire.AppendCount(buf[:0], charter.founded), member) // a union shares the memory with its predecessors
-	b = append(append(b, digest[:]...), sig[:]...)
-	switch name := wire.Sum(append(b, purpose...)); {
-	case c.knows(name):
+	switch name, isKnown := c.knows(&signed{charter.founded, member, purpose, digest, sig}); {
+	case isKnown:
 	case c.batch != nil:
 		c.batch.add(name, keys.Claim{Key: m.Key, Purpose: purpose, Digest: digest, Signature: sig})
 	case m.Key.Verify(purpose, charter.union, digest, sig):

@@ -59,6 +59,17 @@ func (p *Path) Read(r *wire.Reader) {
 	p.Lefts = r.UintBelow(1 << len(p.Siblings))
 }
 
+// ReadRoot decodes a path, and returns only the root that it reaches from leaf.
+func ReadRoot(r *wire.Reader, leaf wire.Hash) wire.Hash {
+	var room [MaxPath]wire.Hash
+	p := Path{Siblings: room[:r.Count(MaxPath)]}
+	for i := range p.Siblings {
+		r.Fill(p.Siblings[i][:])
+	}
+	p.Lefts = r.UintBelow(1 << len(p.Siblings))
+	return p.Root(leaf)
+}
+
 // A Tree is a Merkle tree that pairs neighbours level by level; an odd one out
 // moves up unchanged.
 type Tree struct {
@@ -68,7 +79,21 @@ type Tree struct {
 
 // NewTree returns the tree over one or more leaves.
 func NewTree(leaves []wire.Hash) Tree {
-	hashes := append(make([]wire.Hash, 0, treeSize(len(leaves))), leaves...)
+	return grow(append(make([]wire.Hash, 0, treeSize(len(leaves))), leaves...))
+}
+
+// Over returns the tree over the leaves of one or more bodies.
+func Over(bodies [][]byte) Tree {
+	hashes := make([]wire.Hash, len(bodies), treeSize(len(bodies)))
+	for i, body := range bodies {
+		hashes[i] = Leaf(body)
+	}
+	return grow(hashes)
+}
+
+// grow appends the upper levels to the leaves.
+func grow(hashes []wire.Hash) Tree {
+	leaves := len(hashes)
 	for level := hashes; len(level) > 1; {
 		start := len(hashes)
 		for ; len(level) > 1; level = level[2:] {
@@ -77,7 +102,7 @@ func NewTree(leaves []wire.Hash) Tree {
 		hashes = append(hashes, level...)
 		level = hashes[start:]
 	}
-	return Tree{leaves: len(leaves), hashes: hashes}
+	return Tree{leaves: leaves, hashes: hashes}
 }
 
 // treeSize is enough hashes for any tree.

@@ -20,12 +20,11 @@ func (q *Request) Signed(c *charter.Checker) bool {
 }
 
 func hasSigned(c *charter.Checker, client charter.ID, digest wire.Hash, signed []byte) bool {
-	var path merkle.Path
 	var signature keys.Signature
 	r := wire.NewReader(signed)
-	path.Read(r)
+	root := merkle.ReadRoot(r, digest)
 	r.Fill(signature[:])
-	return r.Done() == nil && c.Signed(client, keys.ForRequests, path.Root(digest), signature)
+	return r.Done() == nil && c.Signed(client, keys.ForRequests, root, signature)
 }
 
 // hasEverSigned allows for what a successor union has taken over.

@@ -12,7 +12,7 @@ const mostDirect = 16 << 20
 
 // MayAnswer reports whether the batch has room for another direct answer to a client.
 func (s *statements) MayAnswer(client transport.Peer) bool {
-	l := s.open[address{client: client, when: atOnce}]
+	l := s.openTo(address{client: client, when: atOnce})
 	return s.direct < mostDirect && (l == nil || l.bytes < frameBytes && len(l.statements) < frame.MaxCalls)
 }
 

@@ -17,6 +17,7 @@ type statements struct {
 	lists    []*list
 	open     map[address]*list
 	own      []own
+	last     *list // of those that are open, the one that was last looked up
 	hasEarly bool
 	free     []byte // where the next statements are encoded
 	direct   int    // the bytes of the answers among them
@@ -72,14 +73,22 @@ func (s *statements) keep(encoded []byte) []byte {
 	return slices.Clip(encoded)
 }
 
+// openTo returns the list for an address, or nil. A frame of reads asks for the same one again and again.
+func (s *statements) openTo(a address) *list {
+	if s.last == nil || s.last.address != a {
+		s.last = s.open[a]
+	}
+	return s.last
+}
+
 func (s *statements) add(a address, statement []byte, bytes int) *list {
-	l := s.open[a]
+	l := s.openTo(a)
 	if l == nil || l.bytes >= frameBytes || len(l.statements) == sealing.MaxStatements {
 		if s.open == nil {
 			s.open = map[address]*list{}
 		}
 		l = &list{address: a, number: len(s.lists), statements: make([][]byte, 0, 16)}
-		s.lists, s.open[a] = append(s.lists, l), l
+		s.lists, s.open[a], s.last = append(s.lists, l), l, l
 	}
 	l.statements, l.bytes = append(l.statements, statement), l.bytes+len(statement)+bytes
 	s.hasEarly = s.hasEarly || a.when != afterSync

@@ -29,12 +29,7 @@ func (p *Parcel) build() *merkle.Tree {
 	if p.tree != nil {
 		return p.tree
 	}
-	leaves := make([]wire.Hash, len(p.Statements))
-	for i, s := range p.Statements {
-		leaves[i] = merkle.Leaf(s)
-	}
-	tree := merkle.NewTree(leaves)
-	p.tree = &tree
+	p.tree = new(merkle.Over(p.Statements))
 	return p.tree
 }
 
