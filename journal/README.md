@@ -183,6 +183,8 @@ But two signatures of three are not final, and the patches for that never conver
 - [payments-from-outside.md](payments-from-outside.md): how the check judges payments, snapshots and watches, and what the lab cannot play.
 - [deploying.md](deploying.md): trying the systemd units and the dashboard, and what is still untried. *Partly superseded.*
 - [comparisons.md](comparisons.md): measuring against etcd, and against no accountability. *Partly superseded.*
+- [rounds.md](rounds.md): busy processes work in rounds that begin by the wall clock.
+- [a-call-in-parts.md](a-call-in-parts.md): where a call's time goes, the small savings, and why vouches stay one for each entry.
 - [own-backlog.md](own-backlog.md): the batch interval follows a process's own wait for a processor.
 - [the-peak-under-rules-5.md](the-peak-under-rules-5.md): the full peak in turns with 63a61d31, and what each later change gained there.
 - [batch-interval.md](batch-interval.md): idle processors buy latency, and a crowded machine batches. *Partly superseded.*

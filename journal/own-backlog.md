@@ -1,6 +1,6 @@
 # Batching by a process's own backlog
 
-> **Current.**
+> **Partly superseded** by [rounds.md](rounds.md): the same readings now choose the length of a round.
 
 ## The problem
 

@@ -10,7 +10,7 @@ import (
 // queueing is the load of a process that takes turns of 200 µs on a processor which is busy for that share of the time.
 func queueing(share float64) tuning.Load {
 	share = min(share, 0.99)
-	return tuning.Load{Wait: time.Duration(float64(200*time.Microsecond) * share * share / (1 - share))}
+	return tuning.Load{Demand: 2, Wait: time.Duration(float64(200*time.Microsecond) * share * share / (1 - share))}
 }
 
 func TestAProcessThatFillsItsProcessorsBatchesThoughItNeverWaits(t *testing.T) {
@@ -76,5 +76,15 @@ func TestThePaceGoesBeyondItsLongestOnlyWhileThatLeavesTheMachineFull(t *testing
 	}
 	if full, busy := settle(1), settle(0.5); full != utmostRound || busy > longestRound {
 		t.Errorf("a round is %v on a full machine, and %v on a busy one", full, busy)
+	}
+}
+
+func TestAProcessThatAsksLittleKeepsShortRoundsOnAFullMachine(t *testing.T) {
+	var p Pace
+	for now := time.Duration(0); now < 5*time.Second; now += readLoadEvery {
+		p.note(now, tuning.Load{Wait: time.Millisecond, Demand: 0.4})
+	}
+	if p.round != longestRound/2 {
+		t.Errorf("a round is %v", p.round)
 	}
 }

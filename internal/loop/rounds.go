@@ -16,17 +16,12 @@ import (
 // The moments of a round's steps, in hundredths of it.
 const (
 	// A server sweeps for calls, and then for entries and late calls. It sweeps for vouches only if its owner asks.
-	callsAt, entriesAt = 0, 30
-	// A client sends, and hears at the other moments.
-	sendsAt = 75
+	callsAt, entriesAt, vouchesAt moment = 0, 36, 78
+	// A client hears the answers to its reads, sends, and hears the replies to its writes.
+	answersAt, sendsAt, repliesAt moment = 38, 75, 94
 )
 
-var (
-	vouchesAt   = []moment{50, 66, 82}
-	serverSteps = []moment{callsAt, entriesAt}
-	clientHears = []moment{0, 30, 50, 82}
-	clientSteps = append([]moment{sendsAt}, clientHears...)
-)
+var serverSteps, clientSteps = []moment{callsAt, entriesAt}, []moment{answersAt, sendsAt, repliesAt}
 
 // A moment recurs in every round.
 type moment int
@@ -71,10 +66,10 @@ func stepBetween(last, now time.Time, round time.Duration, isServer bool) Step {
 		return false
 	}
 	if !isServer {
-		return Step{Sends: hasCome(sendsAt), hearsServers: hasCome(clientHears...)}
+		return Step{Sends: hasCome(sendsAt), hearsServers: hasCome(answersAt, repliesAt)}
 	}
 	s := Step{HoldsSync: hasCome(callsAt) && !hasCome(entriesAt), hearsClients: hasCome(serverSteps...)}
-	s.hearsServers = s.hearsClients || hasCome(vouchesAt...)
+	s.hearsServers = s.hearsClients || hasCome(vouchesAt)
 	return s
 }
 
@@ -92,13 +87,13 @@ func (l *Loop) SetRound(round time.Duration) {
 	}
 }
 
-// SweepForVouches asks for one more sweep at a server, if there is a moment for that before the next one.
+// SweepForVouches asks for one more sweep at a server, if its moment comes before the next step.
 func (l *Loop) SweepForVouches() {
 	round, wall := time.Duration(l.round.Load()), l.Wall()
 	if round == 0 {
 		return
 	}
-	if wait := untilNext(round, wall, vouchesAt...); wait < untilNext(round, wall, serverSteps...) {
+	if wait := untilNext(round, wall, vouchesAt); wait < untilNext(round, wall, serverSteps...) {
 		l.sweepers[0].alarm.Set(wait)
 	}
 }

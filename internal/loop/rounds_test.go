@@ -8,19 +8,19 @@ import (
 const testRound = 10 * time.Millisecond
 
 // at returns the wall clock so many hundredths into some round.
-func at(hundredths int) time.Time {
+func at(hundredths moment) time.Time {
 	return time.Unix(1_800_000_000, 0).Add(time.Duration(hundredths) * testRound / 100)
 }
 
 func TestAServerHoldsItsSyncOnlyUntilTheEntriesAreDue(t *testing.T) {
 	all := Step{hearsServers: true, hearsClients: true}
 	for name, c := range map[string]struct {
-		last, now int
+		last, now moment
 		want      Step
 	}{
 		"a round begins":            {-20, callsAt, Step{HoldsSync: true, hearsServers: true, hearsClients: true}},
 		"the entries come":          {1, entriesAt, all},
-		"the vouches come":          {entriesAt + 1, int(vouchesAt[0]), Step{hearsServers: true}},
+		"the vouches come":          {entriesAt + 1, vouchesAt, Step{hearsServers: true}},
 		"woken for nothing":         {1, 2, Step{}},
 		"so late that both are due": {-20, entriesAt + 1, all},
 		"paused for many rounds":    {-20, 1001, all},

@@ -13,6 +13,8 @@ type Load struct {
 	// Wait is how long one of its threads waited for a processor, on average, each time that it was ready.
 	// It is 0 if the system does not say.
 	Wait time.Duration
+	// Demand is how many of its threads were running or waiting for a processor, on average.
+	Demand float64
 }
 
 // turns are the times that a process's threads have been given a processor.
@@ -41,6 +43,7 @@ func (m *LoadMeter) Read() Load {
 func (m *LoadMeter) since(before LoadMeter, processors int) (load Load) {
 	if elapsed := m.at.Sub(before.at); elapsed > 0 {
 		load.Use = min(float64(m.used-before.used)/float64(elapsed)/float64(processors), 1)
+		load.Demand = float64(m.used-before.used+max(m.turns.waited-before.turns.waited, 0)) / float64(elapsed)
 	}
 	// A thread that ends takes its figures with it.
 	if count, waited := m.turns.count-before.turns.count, m.turns.waited-before.turns.waited; count > 0 && waited > 0 {

@@ -18,9 +18,9 @@ func TestTheKernelsCountOfTurnsIsRead(t *testing.T) {
 func TestALoadIsWhatHappenedBetweenTwoReadings(t *testing.T) {
 	before := LoadMeter{time.Unix(1, 0), time.Second, turns{100, time.Second}}
 	for after, want := range map[turns]Load{
-		{110, 1020 * time.Millisecond}: {0.5, 2 * time.Millisecond},
-		{100, time.Second}:             {0.5, 0},
-		{110, time.Millisecond}:        {0.5, 0}, // a thread has ended
+		{110, 1020 * time.Millisecond}: {0.5, 2 * time.Millisecond, 2.02},
+		{100, time.Second}:             {0.5, 0, 2},
+		{110, time.Millisecond}:        {0.5, 0, 2}, // a thread has ended
 	} {
 		m := LoadMeter{time.Unix(2, 0), 3 * time.Second, after}
 		if got := m.since(before, 4); got != want {
