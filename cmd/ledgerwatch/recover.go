@@ -107,7 +107,8 @@ func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
 		Revived    []charter.Shard `json:"revived,omitempty"`
 		Awaited    []string        `json:"awaited,omitempty"`
 		PassedOver []string        `json:"passed_over,omitempty"`
-	}{Disks: []rankedDisk{}, Amendment: advice.Amendment, Later: advice.Later, Revived: advice.Revived}
+		InDoubt    []doubt         `json:"in_doubt,omitempty"`
+	}{Disks: []rankedDisk{}, Amendment: advice.Amendment, Later: advice.Later, Revived: advice.Revived, InDoubt: doubtsOf(advice.InDoubt)}
 	for _, id := range advice.Awaited {
 		r.Awaited = append(r.Awaited, c.Called(id))
 	}
@@ -138,7 +139,7 @@ func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
 	case r.Amendment == "":
 		return cli.Report(v.cmd, r, cli.Table(rows)+"\n"+waits+"No amendment is called for. Do as `ledgerwatch status` says, see that these servers reach each other, or name with --gone the servers that will never return.\n")
 	}
-	text := cli.Table(rows) + "\n" + waits + describeRevived(r.Revived) + describePassedOver(r.PassedOver) + describeNeeded(v.path, r.Amendment)
+	text := cli.Table(rows) + "\n" + waits + describeDoubts(advice.InDoubt) + describeRevived(r.Revived) + describePassedOver(r.PassedOver) + describeNeeded(v.path, r.Amendment)
 	for _, amendment := range r.Later {
 		text += fmt.Sprintf("And once that is published, this:\n  ledgerwatch charter amend %s %s\n", v.path, amendment)
 	}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
@@ -42,6 +43,19 @@ func OpenRank(c *charter.Checker, proof []byte) (charter.Shard, Rank, error) {
 		return 0, Rank{}, err
 	}
 	return f.Epoch.Shard, Rank{f.Epoch.Era, f.Vouches[0].Point}, nil
+}
+
+// stampLead is more than a server's stamp is ahead of the union's time while councillors answer it.
+const stampLead = 500 * time.Millisecond
+
+// WholeUntil returns a time before which each acknowledged write of its era is on the ledger up to a receipt that has been checked.
+// No member vouches for a later entry before it has for that one. The time is zero if the proof shows none, as under earlier rules.
+func WholeUntil(proof []byte) time.Time {
+	f, r := new(epoch.Final), wire.NewReader(proof)
+	if f.Read(r); r.Done() != nil || f.Vouches.Stamp() == 0 {
+		return time.Time{}
+	}
+	return reference.Time(f.Vouches.Stamp()).Wall().Add(-stampLead).UTC()
 }
 
 // A Rank orders the disks that survive a disaster by their receipts. The length of a ledger would

@@ -26,6 +26,8 @@ type Disk struct {
 	// Receipt is the newest for which it says that it has the records. It is checked. Unshown says that it has yet to show all that it has.
 	Receipt Rank
 	Unshown bool
+	// WholeUntil is that of the receipt: see [WholeUntil].
+	WholeUntil time.Time
 	// Base is where the shard could begin again from this disk: at its tail or on a trail, if that is beyond the receipt.
 	Base       Rank
 	Epoch      uint64 // in which that receipt was made
@@ -105,6 +107,7 @@ func (v *Survey) open(c *charter.Checker, a Account) Disk {
 	}
 	if shard, rank, err := OpenRank(c, seat.Receipt); err == nil && shard == v.Shard {
 		d.Receipt, d.Epoch, d.Unshown = rank, EpochOf(seat.Receipt).Epoch, false
+		d.WholeUntil = WholeUntil(seat.Receipt)
 	}
 	if f, err := OpenFinal(c, seat.Receipt); err == nil && f.Epoch.Shard == v.Shard && !f.IsInherited(c.Charter()) {
 		d.served = f.Epoch

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/ranking"
@@ -17,6 +18,8 @@ type Advice struct {
 	Later []string
 	// Revived are its shards in which writes return that an earlier `recover` has given up. No disk has the others without those.
 	Revived []charter.Shard
+	// InDoubt has each shard that it restores, with the time after which acknowledged writes may be lost. That is zero if any may be.
+	InDoubt map[charter.Shard]time.Time
 	// PassedOver are the servers that say that they have more than it keeps. They supply nobody, or are named as gone.
 	PassedOver []charter.ID
 	// Awaited are the servers that must answer, or be named as gone, before some other shard can be recovered.
@@ -38,6 +41,7 @@ func (s *Status) NeededAmendment(c *charter.Charter, gone ...charter.ID) string 
 // A member that does not answer may yet return with its disk, so its shards are left out unless it is among those gone for good.
 // So is a shard with no survivor, while any server at all does not answer, or its best disk may yet get more from another.
 func (s *Status) Advise(c *charter.Charter, gone ...charter.ID) (a Advice) {
+	a.InDoubt = map[charter.Shard]time.Time{}
 	var parts [][]string
 	var evicted []charter.ID
 	recovered, room := map[charter.Shard]bool{}, 0
@@ -58,6 +62,9 @@ func (s *Status) Advise(c *charter.Charter, gone ...charter.ID) (a Advice) {
 		parts[len(parts)-1] = append(parts[len(parts)-1], arg)
 		room, recovered[h.Shard] = room-len(arg)-bytesBesideArgument, true
 		evicted = append(evicted, without(p.toEvict(), evicted)...)
+		if p.survivor() == 0 {
+			a.InDoubt[h.Shard] = p.best().WholeUntil
+		}
 		if best := p.best(); p.survivor() == 0 && best.Base.Era < h.Era && ranking.MayRevive(c.At(min(h.Era, c.Version())), h.Shard, best.Base, best.Epoch) {
 			a.Revived = append(a.Revived, h.Shard)
 		}
