@@ -45,10 +45,21 @@ func (t *trial) signRecover(change string) {
 		number, _, _ := strings.Cut(arg, "/")
 		shard, err := strconv.Atoi(number)
 		if from, isForfeit := t.forfeit[shard]; err == nil && isForfeit {
-			t.setbacks[shard] = setback{from: from, signed: t.now()}
+			t.setBack(shard, from)
 		}
 	}
 	must(t.publish())
+}
+
+// setBack notes that the firms have just given up a shard's writes since some time. To sign again for the same loss only prolongs that.
+func (t *trial) setBack(shard int, from time.Duration) {
+	next := setback{from: from, signed: t.now()}
+	if last, ok := t.setbacks[shard]; ok && last.signed < from {
+		next.earlier = &last
+	} else if ok {
+		next.earlier = last.earlier
+	}
+	t.setbacks[shard] = next
 }
 
 // allGoBack rolls back every server and councillor, so that only the gateways know better. They must refuse
@@ -81,10 +92,8 @@ func restore(t *trial) {
 	k := t.newKeeper()
 	k.writeAndCrash()
 	backedUp := t.now()
-	succeed := "succeed amended.json"
 	for _, s := range t.shuffled() {
 		t.say("backup", "--data", "data/"+s, "old-"+s)
-		succeed += " old-" + s
 		k.writeAndCrash()
 	}
 	t.draft()
@@ -92,22 +101,35 @@ func restore(t *trial) {
 	t.do("kill", t.gatewayNames()...)
 	t.loseDisks(false, t.councillors()...)
 	t.loseDisks(true, t.names()...)
+	t.proposeSuccessor()
+	t.foundSuccessor(backedUp)
+	k.start()
+	t.expectService(restored, "the founding of a successor")
+	k.checkMissing()
+}
 
+// proposeSuccessor gives the councillors new keys, and returns what `charter succeed` says of the servers' copies.
+func (t *trial) proposeSuccessor() string {
 	for _, c := range t.councillors() {
 		must(t.charter(fmt.Sprintf("amend amended.json rotate-key %s %s", c, t.newCouncillorKey(c))))
 	}
-	must(t.charter(succeed))
+	succeed := []string{"charter", "succeed", "amended.json"}
+	for _, s := range t.shuffled() {
+		succeed = append(succeed, "old-"+s)
+	}
+	return t.say(succeed...)
+}
+
+// foundSuccessor has the firms sign that, adopt their disks and start everything. It excuses the writes since a time.
+func (t *trial) foundSuccessor(keptUntil time.Duration) {
 	t.sign(t.firmKeys(t.firms))
 	must(t.charter("found amended.json"))
 	must(os.Rename(t.path("amended.json"), t.path("charter.json")))
 	for shard := range t.shards {
-		t.setbacks[shard] = setback{from: backedUp, signed: t.now()}
+		t.setBack(shard, keptUntil)
 	}
 	for _, s := range t.names() {
 		t.say("adopt", "--charter", "charter.json", "--data", "data/"+s)
 	}
 	t.mend()
-	k.start()
-	t.expectService(restored, "the founding of a successor")
-	k.checkMissing()
 }

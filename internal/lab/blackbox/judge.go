@@ -321,6 +321,15 @@ func forgive(calls []*Call, from, until time.Duration) (rest []*Call) {
 // A setback is what the firms gave up of a shard, by signing a `recover` or founding a successor union. Nothing else excuses a loss.
 type setback struct {
 	from, signed time.Duration // writes between these may be undone
+	earlier      *setback      // of the same shard, or nil
+}
+
+// inOrder returns the shard's setbacks through this one.
+func (s *setback) inOrder() []*setback {
+	if s == nil {
+		return nil
+	}
+	return append(s.earlier.inOrder(), s)
 }
 
 // judgeAround judges a record in which shards may have had a setback. Every answer before the firms signed must still be right,
@@ -332,8 +341,12 @@ func judgeAround(calls []*Call, setbacks map[int]setback) (found []breach) {
 	}
 	for shard, calls := range shards {
 		if s, ok := setbacks[shard]; ok {
-			found = append(found, judgeRestored(forgive(calls, s.signed, trialTimeout), s.signed)...)
-			found = append(found, judgeRestored(forgive(calls, s.from, s.signed), s.signed)...)
+			all := s.inOrder()
+			for _, s := range all {
+				found = append(found, judgeRestored(forgive(calls, s.signed, trialTimeout), all[0].signed)...)
+				calls = forgive(calls, s.from, s.signed)
+			}
+			found = append(found, judgeRestored(calls, all[0].signed)...)
 		} else {
 			found = append(found, judge(calls)...)
 		}

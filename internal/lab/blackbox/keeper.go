@@ -56,6 +56,15 @@ func (t *trial) newKeeper() *keeper {
 
 // writeAndCrash writes for a few seconds, is killed in the middle of that, and starts again.
 func (k *keeper) writeAndCrash() {
+	k.writeUntil(func() {
+		sleep(k.t.ctx, 2*time.Second)
+		k.kill()
+	})
+	k.start()
+}
+
+// writeUntil writes until a fault, which must make its calls fail.
+func (k *keeper) writeUntil(fault func()) {
 	var wg sync.WaitGroup
 	made := make([][]*Call, 4)
 	for w := range made {
@@ -68,11 +77,9 @@ func (k *keeper) writeAndCrash() {
 			}
 		})
 	}
-	sleep(k.t.ctx, 2*time.Second)
-	k.kill()
+	fault()
 	wg.Wait()
 	k.calls = append(k.calls, slices.DeleteFunc(slices.Concat(made...), func(c *Call) bool { return c.Outcome != wrote })...)
-	k.start()
 }
 
 func keptReceipts(t *trial) {

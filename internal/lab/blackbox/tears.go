@@ -12,16 +12,23 @@ import (
 // restoreAmidPayments restores a union from backups that were taken seconds apart. `ledgerwatch torn` must name just the payments
 // of which a part is left, and reversing what it says was kept must balance the books.
 func restoreAmidPayments(t *trial) {
+	if t.tearPayments("charter.json", restore) == 0 {
+		must(errors.New("the restore has torn no payment"))
+	}
+}
+
+// tearPayments plays a disaster amid payments, and then checks `torn`. It is given the file that has the newest charter then, and returns how many are torn.
+func (t *trial) tearPayments(charter string, disaster func(*trial)) int {
 	g, opened := t.lastGateway(), t.openAccounts()
 	stop := t.together(paced(100, func(n int, rng *rand.Rand) {
 		p := drawPayment(n, rng)
 		p.Mark, p.Memo = "paid", Change{}
 		pick(rng, t.gateways).txn(t.ctx, txn{Then: p.actions()}, "")
 	}))
-	restore(t)
+	disaster(t)
 	stop()
 	if !(&bank{t: t}).expectUnlocked(minute) {
-		return
+		return -1
 	}
 
 	var report struct {
@@ -33,7 +40,7 @@ func restoreAmidPayments(t *trial) {
 			}
 		}
 	}
-	out, exit, err := t.run("ledgerwatch", "torn", "--json", "--charter", "charter.json", "--key", "keys/c2.key")
+	out, exit, err := t.run("ledgerwatch", "torn", "--json", "--charter", charter, "--key", "keys/c2.key")
 	t.rule(restored, json.Unmarshal(out, &report) == nil && exit == min(len(report.Torn), 1), "`torn` has status %d: %v", exit, err)
 	named, left := map[int64][]string{}, t.partsLeft(opened)
 	for _, torn := range report.Torn {
@@ -55,9 +62,8 @@ func restoreAmidPayments(t *trial) {
 	for _, c := range balances {
 		surplus += c.balance()
 	}
-	if t.rule(restored, surplus == 0, "with %d torn payments reversed, the books are out by %d", len(named), surplus); len(left) == 0 {
-		must(errors.New("the restore has torn no payment"))
-	}
+	t.rule(restored, surplus == 0, "with %d torn payments reversed, the books are out by %d", len(named), surplus)
+	return len(left)
 }
 
 // partsLeft returns, by revision, the keys of each payment that has only one or two of its three writes.

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"time"
+)
+
+// archivedWithin is how long after its acknowledgement a write may be lost with all of its disks.
+const archivedWithin = 3 * time.Second
+
+// destroyAmidWrites kills nodes at once while a keeper writes, destroys their disks, and makes each server a new one from the archives.
+// It returns the time until which every write must be kept.
+func (t *trial) destroyAmidWrites(k *keeper, servers []string, others ...string) (keptUntil time.Duration) {
+	k.writeUntil(func() {
+		t.pass(4 + t.rng.Float64())
+		keptUntil = t.now() - archivedWithin
+		t.do("pause", slices.Concat(servers, others)...)
+		t.do("kill", slices.Concat(servers, others)...)
+		k.kill()
+	})
+	for _, s := range servers {
+		must(os.RemoveAll(t.path("old-" + s)))
+		t.note("%s", t.say("archive", "rebuild", "archive", "--charter", "charter.json", "--server", s, "--out", "old-"+s))
+	}
+	t.loseDisks(true, servers...)
+	return keptUntil
+}
+
+// heldTo returns the time until which a shard must be whole, given from when the commands say that it is in doubt.
+// They round down to seconds. A shard that is busy must not be said to be in doubt for much longer than it may be.
+func (t *trial) heldTo(keptUntil time.Duration, said time.Time) time.Duration {
+	from := said.Sub(t.began)
+	if t.shards < manyShards {
+		t.rule(restored, from > keptUntil-2*time.Second, "writes are said to be in doubt from %.1f s before the disks were lost", (keptUntil + archivedWithin - from).Seconds())
+	}
+	return max(from, keptUntil)
+}
+
+// shardsFromArchives twice destroys all three disks of some shards amid payments, and restores those from the archives.
+func shardsFromArchives(t *trial) {
+	t.tearPayments("amended.json", func(t *trial) {
+		k := t.newKeeper()
+		for _, lost := range [][]string{{"s1", "s2", "s3"}, {"s2", "s3", "s4"}} {
+			t.reach("they share a shard", func() bool { return t.sharedBy(3, lost...) != nil })
+			keptUntil := t.destroyAmidWrites(k, lost)
+			t.mend()
+			t.recoverWithDoubts(keptUntil)
+			k.start()
+			t.expectService(restored, "a restore from the archives")
+			t.settle()
+			k.checkMissing()
+		}
+	})
+}
+
+// recoverWithDoubts signs what `charter disks` prints, until every shard serves. Only the shards that it says are in doubt may lose writes.
+func (t *trial) recoverWithDoubts(keptUntil time.Duration) {
+	clear(t.forfeit)
+	t.draft()
+	for began := t.now(); t.unserved(began) != nil; t.pass(1) {
+		if t.now()-began > 2*minute {
+			must(fmt.Errorf("no advice makes shards %v serve: %v", t.unserved(began), t.view().Stopped))
+		}
+		var disks struct {
+			Needed  string `json:"needed_amendment"`
+			InDoubt []struct {
+				After  time.Time
+				Shards []int
+			} `json:"in_doubt"`
+		}
+		must(json.Unmarshal([]byte(t.say("charter", "disks", "amended.json", "--key", "keys/observer.key", "--json")), &disks))
+		for _, d := range disks.InDoubt {
+			for _, shard := range d.Shards {
+				t.forfeit[shard] = t.heldTo(keptUntil, d.After)
+			}
+		}
+		if disks.Needed != "" {
+			t.signRecover(disks.Needed)
+			t.within(20*time.Second, func() bool { return t.unserved(began) == nil })
+		}
+	}
+	if len(t.forfeit) == 0 {
+		must(errors.New("no shard was restored"))
+	}
+}
+
+var firstDoubt = regexp.MustCompile(`(?m)^  from (\S+): shards`)
+
+// unionFromArchives twice destroys the disk of every server and councillor amid payments, and founds a successor on the archives.
+func unionFromArchives(t *trial) {
+	t.tearPayments("charter.json", func(t *trial) {
+		k := t.newKeeper()
+		for range 2 {
+			t.draft()
+			keptUntil := t.destroyAmidWrites(k, t.names(), slices.Concat(t.councillors(), t.gatewayNames())...)
+			t.loseDisks(false, t.councillors()...)
+			said := firstDoubt.FindStringSubmatch(t.proposeSuccessor())
+			if said == nil {
+				must(errors.New("`charter succeed` does not say from when writes are in doubt"))
+			}
+			from, err := time.Parse(time.RFC3339, said[1])
+			must(err)
+			t.foundSuccessor(t.heldTo(keptUntil, from))
+			k.start()
+			t.expectService(restored, "the founding of a successor")
+			t.settle()
+			k.checkMissing()
+		}
+	})
+}
