@@ -38,7 +38,11 @@ func Rebuild(d disk.Disk, a *archive.Archives, self charter.ID, shards []charter
 		case err != nil:
 			return nil, fmt.Errorf("shard %d: %w", shard, err)
 		default:
-			rows.keepShard(shard, member.RebuiltRow(f.Epoch))
+			row, err := member.RebuiltRow(a.Charter(), s.Copy(shard), f)
+			if err != nil {
+				return nil, fmt.Errorf("shard %d: %w", shard, err)
+			}
+			rows.keepShard(shard, row)
 		}
 	}
 	return lacking, commitFrom(0)

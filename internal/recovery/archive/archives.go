@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -24,7 +23,8 @@ type Archives struct {
 	each    []*archive
 	window  window
 
-	shards map[charter.Shard]*shelf // nil until the heads are read
+	shards   map[charter.Shard]*shelf // nil until the heads are read
+	lineages sync.Map                 // of *lineage, by shard
 
 	mu       sync.Mutex
 	findings map[Finding]bool
@@ -261,9 +261,6 @@ func (a *Archives) LastFile(shards []charter.Shard) (earliest time.Time) {
 	}
 	return earliest
 }
-
-// kept returns the last entry of a block that no restore has given up.
-func (a *Archives) kept(k *block) uint64 { return ranking.Kept(a.Charter(), k.shard, k.end(), k.epoch) }
 
 // inParallel calls do for each number below n, on as many goroutines as there are processors.
 func inParallel(n int, do func(i int)) {

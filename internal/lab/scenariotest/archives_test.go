@@ -1,0 +1,222 @@
+package scenariotest
+
+import (
+	"errors"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/backup"
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/recovery/archive"
+	"quayside.example/ledgerwatch/internal/server"
+)
+
+// archives are those of a scene's servers. A writer goes by the real clock, so it is run on an image of a disk while the scene stands still.
+type archives struct {
+	*scene
+	dir string
+}
+
+func (s *scene) keepArchives() *archives { return &archives{s, s.TempDir()} }
+
+// write brings a full member's archive up to its newest receipt, which is from after all earlier writes.
+func (s *archives) write(id charter.ID) {
+	for s.must(alice, put("archived", "")); ; s.must(alice, put("archived", "")) {
+		s.Wait(3 * second)
+		if d, _ := s.snapshot(id); s.append(id, d) {
+			return
+		}
+	}
+}
+
+// append reports whether the disk has any entry with a receipt to run, without which a writer learns nothing.
+func (s *archives) append(id charter.ID, d *disk.Memory) bool {
+	c, opened := s.Charter(), s.openStore(d)
+	held := opened.Copy(0)
+	if held.HeldIndex() <= held.Ran().Index {
+		return false
+	}
+	w := archive.Start(archive.Config{
+		Dir: filepath.Join(s.dir, c.Member(id).Name), Checker: charter.NewChecker(c), Signer: charter.NewSigner(c, chartertest.KeyOf(c, id)), Logger: slog.New(slog.DiscardHandler),
+	})
+	defer w.Close()
+	feed, began := w.Feed(opened, func(charter.Shard) uint64 { return held.Settled() }, func() {}), time.Now()
+	for o := held.Run(); o != nil; o = held.Run() {
+		feed.Ran(0, o)
+	}
+	for now := second; time.Since(began) < w.Status().Lag; now += second {
+		opened.EndBatch()
+		if err := disk.CommitAndSync(d); err != nil || time.Since(began) > 2*time.Minute {
+			s.Fatalf("the archive of %d is %+v: %v", id, w.Status(), err)
+		}
+		feed.Tick(now)
+		time.Sleep(5 * time.Millisecond)
+	}
+	return true
+}
+
+// rebuild returns the disk that `archive rebuild` makes for a server from all the archives.
+func (s *archives) rebuild(id charter.ID) *disk.Memory {
+	d := disk.NewMemory()
+	all, err := archive.Open(s.Charter(), s.dir)
+	if err != nil {
+		s.Fatal(err)
+	}
+	_, err = server.Rebuild(d, all, id, []charter.Shard{0})
+	if err = errors.Join(err, server.WithOfflineDisk(d, func(o *server.Offline) error { o.MarkOld(); return nil })); err != nil {
+		s.Fatal(err)
+	}
+	return d
+}
+
+// restore destroys the three disks, and recovers the shard from the archives.
+func (s *archives) restore() {
+	s.wipe(a, b, c)
+	s.StartOn(b, s.rebuild(b))
+	s.recoverAsAdvised()
+	s.expectWhole()
+}
+
+// expectHistory demands a key's values, newest first, and those that were given up. It reads them as `archive history` does.
+func (s *archives) expectHistory(key string, kept, givenUp []string) {
+	s.Helper()
+	all, err := archive.Find(s.Charter(), s.dir)
+	if err != nil {
+		s.Fatal(err)
+	}
+	valuesOf := func(versions []archive.Version) (values []string) {
+		for _, v := range versions {
+			values = append(values, string(v.Value.Data()))
+		}
+		return values
+	}
+	h := all.History([]byte(key))
+	if len(h.Runs) != 1 || !slices.Equal(valuesOf(h.Runs[0].Versions), kept) || !slices.Equal(valuesOf(h.GivenUp), givenUp) {
+		s.Fatalf("%q has the history %+v", key, h)
+	}
+}
+
+func TestAnAbandonedRestoreHidesNothingInTheArchives(t *testing.T) {
+	play(t, sim.Setting{}, func(scene *scene) {
+		s := scene.keepArchives()
+		s.put(alice, "k", "new")
+		s.write(b)
+		s.amend(s.emptying())
+		s.expectHistory("k", []string{"new", "old"}, nil)
+		s.put(alice, "k", "newer")
+		s.awaitHome()
+		s.write(b)
+		s.restore()
+		s.expect(bob, "k", "newer")
+		s.write(b)
+		s.expectHistory("k", []string{"newer", "new", "old"}, nil)
+	})
+}
+
+// The firms have signed a restore from an old backup when they find the archives.
+func TestArchivesOvertakeARestoreThatIsSigned(t *testing.T) {
+	play(t, sim.Setting{}, func(scene *scene) {
+		s, old := scene.keepArchives(), scene.backUp(c)
+		s.put(alice, "k", "new")
+		s.write(b)
+		s.wipe(a, b, c)
+		s.StartOn(c, old)
+		changes := s.advice()
+		s.holdProposals()
+		s.amend(changes...)
+		s.StartOn(b, s.rebuild(b))
+		s.Wait(5 * second)
+		s.Tamper(nil)
+		s.Wait(5 * second)
+		s.recoverAsAdvised()
+		s.expect(bob, "k", "new")
+	})
+}
+
+func TestArchivesReviveNothingThatARestoreGaveUp(t *testing.T) {
+	play(t, sim.Setting{}, func(scene *scene) {
+		s := scene.keepArchives()
+		s.loseAllSince(func() {
+			for range 20 {
+				s.put(alice, "given up", "1")
+			}
+			s.put(alice, "k", "lost")
+			s.write(a)
+		})
+		s.expectWhole()
+		s.put(alice, "k", "new")
+		s.write(c)
+		s.expectHistory("k", []string{"new", "old"}, []string{"lost"})
+		s.restore()
+		s.expect(bob, "k", "new")
+		s.expect(bob, "given up", "")
+	})
+}
+
+// The successor's disks are lost before any archive has a receipt of it.
+func TestAPredecessorsArchivesRestoreItsSuccessor(t *testing.T) {
+	play(t, sim.Setting{}, func(scene *scene) {
+		s, q := scene.keepArchives(), &sequence{scene: scene}
+		s.put(alice, "k", "new")
+		s.write(b)
+		s.Kill(servers...)
+		left := map[charter.ID]*disk.Memory{b: s.rebuild(b)}
+		s.Found(q.propose(s.Charter(), []*backup.Manifest{s.manifest(left[b])}))
+		q.startAdopted(left)
+		s.expect(bob, "k", "new")
+		s.expectWhole()
+		s.restore()
+		s.expect(bob, "k", "new")
+	})
+}
+
+func TestTheAdviceSaysFromWhenWritesAreInDoubt(t *testing.T) {
+	play(t, sim.Setting{}, func(scene *scene) {
+		s := scene.keepArchives()
+		s.put(alice, "k", "new")
+		kept := s.Wall()
+		s.write(b)
+		s.put(alice, "k", "lost")
+		lost := s.Wall()
+		s.wipe(a, b, c)
+		rebuilt := s.rebuild(b)
+		forSuccessor := s.successorsBase(rebuilt.Crash()).WholeUntil
+		s.StartOn(b, rebuilt)
+		s.Wait(5 * second)
+		for _, from := range []time.Time{s.advise().InDoubt[0], forSuccessor} {
+			if from.Before(kept.Add(-second)) || !from.Before(lost) {
+				s.Errorf("writes are in doubt from %v; one at %v is kept, and one at %v is lost", from, kept, lost)
+			}
+		}
+	})
+}
+
+func TestSequencesOfDisastersLoseNothingThatTheArchivesHold(t *testing.T) {
+	playSequences(t, func(q *sequence) { q.findsDisks, q.archives = q.oneIn(2), q.keepArchives() })
+}
+
+// archive has a full member append to its archive, if there are any.
+func (q *sequence) archive(id charter.ID) {
+	if q.archives != nil {
+		q.archives.write(id)
+		q.archived = maps.Clone(q.live)
+	}
+}
+
+// rebuilt returns what the archives make for a server, or at times nil.
+func (q *sequence) rebuilt(id charter.ID) *relic {
+	if q.archives == nil || q.archived == nil || q.oneIn(3) {
+		return nil
+	}
+	r := q.newRelic(id, q.archives.rebuild(id), true)
+	q.Logf("%d is rebuilt from the archives", id)
+	maps.DeleteFunc(r.holds, func(key string, _ bool) bool { return !q.archived[key] })
+	return r
+}
