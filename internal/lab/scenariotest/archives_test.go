@@ -28,12 +28,20 @@ func (s *scene) keepArchives() *archives { return &archives{s, s.TempDir()} }
 
 // write brings a full member's archive up to its newest receipt, which is from after all earlier writes.
 func (s *archives) write(id charter.ID) {
-	for s.must(alice, put("archived", "")); ; s.must(alice, put("archived", "")) {
+	if !s.tryToWrite(id) {
+		s.Fatalf("%d has nothing to archive", id)
+	}
+}
+
+func (s *archives) tryToWrite(id charter.ID) bool {
+	for range 3 {
+		s.put(alice, "archived", "")
 		s.Wait(3 * second)
-		if d, _ := s.snapshot(id); s.append(id, d) {
-			return
+		if d, unreceipted := s.snapshot(id); unreceipted == nil && s.isSeated(id) && s.append(id, d) {
+			return true
 		}
 	}
+	return false
 }
 
 // append reports whether the disk has any entry with a receipt to run, without which a writer learns nothing.
@@ -98,8 +106,12 @@ func (s *archives) expectHistory(key string, kept, givenUp []string) {
 		return values
 	}
 	h := all.History([]byte(key))
-	if len(h.Runs) != 1 || !slices.Equal(valuesOf(h.Runs[0].Versions), kept) || !slices.Equal(valuesOf(h.GivenUp), givenUp) {
-		s.Fatalf("%q has the history %+v", key, h)
+	var runs [][]string
+	for _, r := range h.Runs {
+		runs = append(runs, valuesOf(r.Versions))
+	}
+	if len(runs) != 1 || !slices.Equal(runs[0], kept) || !slices.Equal(valuesOf(h.GivenUp), givenUp) {
+		s.Fatalf("%q has had %q, and %q are given up", key, runs, valuesOf(h.GivenUp))
 	}
 }
 
@@ -151,6 +163,7 @@ func TestArchivesReviveNothingThatARestoreGaveUp(t *testing.T) {
 			s.write(a)
 		})
 		s.expectWhole()
+		s.write(c)
 		s.put(alice, "k", "new")
 		s.write(c)
 		s.expectHistory("k", []string{"new", "old"}, []string{"lost"})
@@ -172,7 +185,10 @@ func TestAPredecessorsArchivesRestoreItsSuccessor(t *testing.T) {
 		q.startAdopted(left)
 		s.expect(bob, "k", "new")
 		s.expectWhole()
-		s.restore()
+		s.wipe(a, b, c)
+		s.StartOn(b, s.rebuild(b))
+		s.amend(s.adviceWithin(15 * second)...)
+		s.awaitEra()
 		s.expect(bob, "k", "new")
 	})
 }
@@ -204,8 +220,7 @@ func TestSequencesOfDisastersLoseNothingThatTheArchivesHold(t *testing.T) {
 
 // archive has a full member append to its archive, if there are any.
 func (q *sequence) archive(id charter.ID) {
-	if q.archives != nil {
-		q.archives.write(id)
+	if q.archives != nil && q.archives.tryToWrite(id) {
 		q.archived = maps.Clone(q.live)
 	}
 }
