@@ -114,3 +114,16 @@ func TestWhatRevivedWritesDisplaceIsSalvaged(t *testing.T) {
 		s.expect(bob, "another", "given up")
 	}, 22, 23)
 }
+
+// A server makes no second file of one name. It may be started on a stand-in's disk, and later on one that has every write.
+func TestCopiesWithOtherWritesGetOtherSalvageFiles(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Kill(c)
+		s.put(alice, "k", "new")
+		s.Wait(2 * second)
+		name := func(id charter.ID) string { return salvage.Name(s.openStore(s.Image(id)).Copy(0), salvage.Cut{}) }
+		if full, partial := name(a), name(x); full != name(b) || partial == full || partial == "" {
+			s.Fatalf("the files are %q and %q, and the stand-in's is %q", full, name(b), partial)
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/store"
@@ -17,22 +18,26 @@ import (
 
 // Name returns the name for the file of a copy, or "" if the copy has no write beyond the cut.
 // The same writes get the same name, so a server that starts again after a crash makes no second file.
+// Other writes get another, also if they end at the same entry: a copy may have a gap, where a later one has the entries or the records.
 func Name(c *store.Copy, cut Cut) string {
-	var last reference.Point
+	var last uint64
+	contents := sha256.New()
+	add := func(p reference.Point) {
+		last = max(last, p.Index)
+		contents.Write(p.Hash[:])
+	}
 	for e := range c.EntriesAbove(cut.Kept) {
-		for i := range e.Requests {
-			if e.Index > last.Index && writtenKeys(&e.Requests[i]) != nil {
-				last = e.Point()
-			}
+		if slices.ContainsFunc(e.Requests, func(q reference.Request) bool { return writtenKeys(&q) != nil }) {
+			add(e.Point())
 		}
 	}
-	if last.Index == 0 && hasExpired(c, cut) {
-		last = c.Ran()
+	if hasExpired(c, cut) {
+		add(c.Ran())
 	}
-	if last.Index == 0 {
+	if last == 0 {
 		return ""
 	}
-	return fmt.Sprintf("shard-%d-entries-%d-%d-%x%s", cut.Shard, cut.Kept+1, last.Index, last.Hash[:8], Extension)
+	return fmt.Sprintf("shard-%d-entries-%d-%d-%x%s", cut.Shard, cut.Kept+1, last, contents.Sum(nil)[:8], Extension)
 }
 
 // hasExpired reports whether the records reflect entries beyond the cut that the copy no longer has.
