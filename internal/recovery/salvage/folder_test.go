@@ -1,13 +1,16 @@
 package salvage_test
 
 import (
+	"bufio"
 	"errors"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/internal/recovery/salvage"
 )
@@ -46,6 +49,30 @@ func TestAFileIsWholeOrAbsent(t *testing.T) {
 		expect("after the next try", 1, name)
 		if got, _ := os.ReadFile(filepath.Join(string(dir), name)); string(got) != "whole" {
 			t.Fatalf("the file has %q", got)
+		}
+	}
+}
+
+func TestAFileReachesTheArchiveOnceThatCanBeWritten(t *testing.T) {
+	dir, archive := salvage.Dir(filepath.Join(t.TempDir(), salvage.FolderName)), filepath.Join(t.TempDir(), "archive")
+	const name = "shard-0" + salvage.Extension
+	err := errors.Join(os.WriteFile(archive, nil, 0o600), dir.Keep(name, func(w io.Writer) error {
+		_, err := io.WriteString(w, "whole")
+		return err
+	}))
+	if _, failed := salvage.SignOff(filepath.Join(string(dir), name)); errors.Join(err, failed) != nil {
+		t.Fatal(err, failed)
+	}
+	warnings, logged := io.Pipe()
+	go dir.Mirror(t.Context(), salvage.Dir(filepath.Join(archive, salvage.FolderName)), slog.New(slog.NewTextHandler(logged, nil)))
+	if _, err := bufio.NewReader(warnings).ReadString('\n'); errors.Join(err, os.Remove(archive)) != nil {
+		t.Fatal("the failure is not reported:", err)
+	}
+	for end := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		if got, _ := os.ReadFile(filepath.Join(archive, salvage.FolderName, name)); string(got) == "whole" {
+			return
+		} else if time.Now().After(end) {
+			t.Fatalf("the archive has %q", got)
 		}
 	}
 }

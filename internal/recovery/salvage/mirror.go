@@ -1,0 +1,53 @@
+package salvage
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+const mirrorEvery = 2 * time.Second
+
+// Mirror copies each new file to a second folder, until ctx ends. A file may be the last trace of its writes, and must outlive the server's disk.
+// It needs a goroutine for which nothing waits, since the other folder may hang.
+func (d Dir) Mirror(ctx context.Context, to Dir, logger *slog.Logger) {
+	copied, hasFailed := map[string]bool{}, false
+	for ticks := time.Tick(mirrorEvery); ; {
+		err := d.copyNew(to, copied)
+		if err != nil && !hasFailed {
+			logger.Warn("cannot copy a salvage file to the archive, and will try again", "why", err)
+		}
+		hasFailed = err != nil
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+	}
+}
+
+// copyNew takes files that are signed off too.
+func (d Dir) copyNew(to Dir, copied map[string]bool) error {
+	names, err := d.names()
+	for _, present := range names {
+		name := strings.TrimSuffix(present, signedOff)
+		if copied[name] || !strings.HasSuffix(name, Extension) {
+			continue
+		}
+		failed := to.Keep(name, func(w io.Writer) error {
+			f, err := os.Open(filepath.Join(string(d), present))
+			if err != nil {
+				return err
+			}
+			_, err = io.Copy(w, f)
+			return errors.Join(err, f.Close())
+		})
+		copied[name], err = failed == nil, errors.Join(err, failed)
+	}
+	return err
+}
