@@ -292,11 +292,11 @@ func (r *round) endBy(d frame.Decline) bool {
 	switch {
 	case d.Why == frame.Denied:
 		r.fail(ErrOtherCharter)
-	case d.Why == frame.Compacted:
+	case d.Why == frame.Compacted && !r.Fresh:
 		r.fail(&CompactedError{d.Revision})
 	case d.Why == frame.Future && !r.waits:
 		r.fail(ErrFutureRev)
-	case d.Why == frame.Stale && r.Fresh:
+	case r.Fresh && (d.Why == frame.Stale || d.Why == frame.Compacted): // it is compacted if the shard has been recovered since the revision was chosen
 		r.leave()
 		r.s.whenPassed(r.wait(d.Revision, r.retake))
 	default:
