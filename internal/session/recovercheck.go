@@ -76,7 +76,7 @@ func (p *rescue) checkFirst(next *charter.Charter, r *charter.Recovery) error {
 	switch name := next.Called(r.Seats[0]); {
 	case r.BaseIndex == 0 && first.HasEntries:
 		return fmt.Errorf("%s holds a ledger of shard %d, and so cannot begin it empty: name another server first", name, p.Shard)
-	case p.status.answers(r.Seats[0]) && first.End < r.BaseIndex:
+	case p.status.answers(r.Seats[0]) && first.End < r.BaseIndex, first.State == seatFrozen && first.Base.Index < r.BaseIndex: // a frozen copy fetches nothing
 		return fmt.Errorf("%s does not hold the base of shard %d: name first the server that does", name, p.Shard)
 	}
 	return nil

@@ -144,3 +144,29 @@ func TestOneFirmsSlanderPassesOverNoDisk(t *testing.T) {
 		}
 	})
 }
+
+// The first server had fetched the base when the firms signed. Its older disk takes the same receipt, but can never get the records.
+func TestARestoreIsAdvisedAgainIfItsFirstServerHasGoneBack(t *testing.T) {
+	play(t, sim.Setting{Retention: second, Lease: shortLease}, func(s *scene) {
+		older := s.backUp(a)
+		s.loseAllSince(func() {})
+		s.Kill(a)
+		for range 15 {
+			s.put(alice, "k", "new")
+			s.Wait(second)
+		}
+		s.Start(a)
+		s.expectWhole()
+		newer, _ := s.snapshot(b)
+		s.wipe(a, b, c)
+		s.StartOn(b, newer)
+		s.Wait(5 * second)
+		changes := s.advice()
+		changes[0].Seats = []string{union.Called(a), union.Called(b), union.Called(c)}
+		s.StartOn(a, older)
+		s.amend(changes...)
+		s.Wait(30 * second)
+		s.recoverAsAdvised()
+		s.expect(bob, "k", "new")
+	})
+}
