@@ -172,6 +172,8 @@ func archiveRebuildCommand() *cobra.Command {
 		Long: `Make the new directory COPY, which is what ledgerwatch backup would have made of that server when
 the archives end. It has the shards of the server's home, and any others in its own archive.
 Give every firm's archives of those shards, since any one may have the last second.
+It runs all entries of the charter's history term again. With --since two days ago it is faster,
+and the shards then lack the older versions, which stay in the archives.
 See docs/operate/recovering.md.`,
 	}
 	var name, out string

@@ -21,7 +21,7 @@ type breach struct {
 func judge(calls []*Call) []breach { return judgeRestored(calls, math.MaxInt64) }
 
 // judgeRestored judges the record of a shard whose keys may have been restored at some time.
-func judgeRestored(calls []*Call, at time.Duration) (found []breach) {
+func judgeRestored(calls []*Call, at ...time.Duration) (found []breach) {
 	for _, calls := range byKey(calls) {
 		k := keyRecord{calls: calls, restoredAt: at}
 		k.gather()
@@ -57,7 +57,7 @@ type keyRecord struct {
 	complete bool // the last history was served, so no state is missing
 	found    []breach
 
-	restoredAt time.Duration
+	restoredAt []time.Duration
 }
 
 // A state is what the key held from one revision on.
@@ -240,8 +240,14 @@ func (k *keyRecord) checkConditions() {
 			k.breaks(conditions, c, "its prev_kv is of revision %d, but it followed the %s at %d", c.Prev, before.Op, before.Rev)
 		}
 	}
-	// After a restore, a key that exists may leap once, to one above a multiple of 2³². The first answer that shows it says where.
-	if i := slices.IndexFunc(k.calls, func(c *Call) bool { return c.Nth > math.MaxUint32 && c.End > k.restoredAt }); i >= 0 {
+	// After each restore, a key that exists may leap once, to one above a multiple of 2³². The first answer that shows it says where.
+	var leapt int64
+	for _, restoredAt := range k.restoredAt {
+		i := slices.IndexFunc(k.calls, func(c *Call) bool { return c.Nth>>32 > leapt && c.End > restoredAt })
+		if i < 0 {
+			break
+		}
+		leapt = k.calls[i].Nth >> 32
 		shown := at[k.calls[i].Rev]
 		before := shown.nth - k.calls[i].Nth&math.MaxUint32
 		for rev, n := range at {
@@ -341,12 +347,13 @@ func judgeAround(calls []*Call, setbacks map[int]setback) (found []breach) {
 	}
 	for shard, calls := range shards {
 		if s, ok := setbacks[shard]; ok {
-			all := s.inOrder()
-			for _, s := range all {
-				found = append(found, judgeRestored(forgive(calls, s.signed, trialTimeout), all[0].signed)...)
+			var signed []time.Duration
+			for _, s := range s.inOrder() {
+				signed = append(signed, s.signed)
+				found = append(found, judgeRestored(forgive(calls, s.signed, trialTimeout), signed...)...)
 				calls = forgive(calls, s.from, s.signed)
 			}
-			found = append(found, judgeRestored(calls, all[0].signed)...)
+			found = append(found, judgeRestored(calls, signed...)...)
 		} else {
 			found = append(found, judge(calls)...)
 		}

@@ -16,6 +16,8 @@ import (
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/recovery/archive"
 	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // archives are those of a scene's servers. A writer goes by the real clock, so it is run on an image of a disk while the scene stands still.
@@ -234,4 +236,29 @@ func (q *sequence) rebuilt(id charter.ID) *relic {
 	q.Logf("%d is rebuilt from the archives", id)
 	maps.DeleteFunc(r.holds, func(key string, _ bool) bool { return !q.archived[key] })
 	return r
+}
+
+// evictGone evicts a server that is gone for good, as the guide says. Where an archive begins at a checkpoint, the members wait for it to supply the older versions.
+func (q *sequence) evictGone() {
+	for _, id := range q.gone {
+		if m := q.Charter().Member(id); m.Standing != charter.Evicted {
+			q.amend(charter.Change{Kind: charter.EvictServer, Name: m.Name, Key: m.Key.String()})
+		}
+	}
+}
+
+// It names no revision, and so must not be told that one is compacted.
+func TestATransactionThatOnlyReadsOutlastsARecovery(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.wipe(a, b)
+		s.Cut(ids{bob}, servers)
+		var result *session.TxnResult
+		var failure error
+		s.Transact(bob, session.Txn{Then: []session.Action{{Kind: reference.Get, Key: []byte("k")}}}, time.Minute, func(r *session.TxnResult, err error) { result, failure = r, err })
+		s.recoverAsAdvised()
+		s.Heal()
+		if s.await("it has ended", time.Minute, func() bool { return result != nil || failure != nil }); failure != nil || string(result.Effects[0].Value) != "old" {
+			s.Fatalf("it gives %+v, %v", result, failure)
+		}
+	})
 }

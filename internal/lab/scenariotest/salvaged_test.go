@@ -66,7 +66,12 @@ func (s *scene) awaitNoneFrozen() {
 func (s *scene) applySalvage() map[string]salvage.Verdict {
 	s.Helper()
 	s.awaitNoneFrozen()
-	outcomes, err := salvage.Apply(s.Charter(), s.listedFiles(), func(op session.Op) (*session.Result, error) { return s.try(bob, op, 20*second) })
+	return s.applyFiles(s.listedFiles())
+}
+
+func (s *scene) applyFiles(files []*salvage.File) map[string]salvage.Verdict {
+	s.Helper()
+	outcomes, err := salvage.Apply(s.Charter(), files, func(op session.Op) (*session.Result, error) { return s.try(bob, op, 20*second) })
 	if err != nil {
 		s.Fatal(err)
 	}

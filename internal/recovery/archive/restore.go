@@ -3,11 +3,13 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/ranking"
 	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // ErrNoStart says that the archives have a shard neither from its first entry nor from a sound image.
@@ -17,29 +19,29 @@ func storeFinal(f *epoch.Final, proof []byte) store.Final {
 	return store.Final{Point: f.Vouches.Agreed().Point, Checkpoint: f.Vouches.Agreed().Checkpoint, Proof: proof}
 }
 
-// Restore puts a shard into an empty copy: the newest image, and the entries and receipts after that, which it runs. It calls commit now and then.
+// Restore puts a shard into an empty copy: an image, and the entries and receipts after that, which it runs. It calls commit now and then.
 // It returns the last receipt. If the archives have later ones beyond a gap, that is among [Archives.Findings].
+//
+// An image has only each record's newest version. So it begins far enough back for the copy to have all the history that servers keep, unless a gap forbids that.
 func (a *Archives) Restore(shard charter.Shard, c *store.Copy, commit func() error) (*epoch.Final, error) {
 	if a.shards[shard] == nil {
 		return nil, ErrNoStart
 	}
-	for _, m := range append(a.starts(shard), nil) {
-		c.Delete()
-		var at place
-		var err error
-		if m != nil {
-			at, err = m.fill(a.checker, c, commit, nil)
+	var beforeGap []*image // the last start that has worked, in case no later one does
+	for pending := a.startsInOrder(shard); len(pending)+len(beforeGap) > 0; {
+		if len(pending) == 0 {
+			pending, beforeGap = beforeGap, nil
 		}
-		if _, is := errors.AsType[copyFailure](err); is {
-			return nil, err
-		} else if err != nil {
-			a.noteBlock(m.parts[0], err)
+		m := pending[0]
+		pending = pending[1:]
+		if err := a.restoreFrom(m, shard, c, commit); errors.Is(err, ErrNoStart) {
 			continue
-		}
-		if err := a.walk(shard, at, func(s step) error { return follow(c, s, commit) }); err != nil {
+		} else if err != nil {
 			return nil, err
 		}
-		if c.KeepNewestFinal(); c.HeldIndex() > 0 {
+		reached := ranking.Rank{Era: ranking.EpochOf(c.Held().Proof).Era, Point: c.Head()}
+		pending = slices.DeleteFunc(pending, func(later *image) bool { return later == nil || later.parts[0].end().Compare(reached) <= 0 })
+		if beforeGap = []*image{m}; len(pending) == 0 {
 			a.noteUnreached(shard, c.Head().Index)
 			f, err := ranking.OpenFinal(a.checker, c.Held().Proof)
 			return f, errors.Join(err, commit())
@@ -49,7 +51,42 @@ func (a *Archives) Restore(shard charter.Shard, c *store.Copy, commit func() err
 	return nil, ErrNoStart
 }
 
-func follow(c *store.Copy, s step, commit func() error) error {
+// startsInOrder returns the images, and nil for the shard's first entry. The newest that is older than all kept history comes first, then the later ones, and then the earlier.
+func (a *Archives) startsInOrder(shard charter.Shard) []*image {
+	starts := append(a.starts(shard), nil)
+	horizon := a.shards[shard].markedAt.Add(-a.Charter().Limits().History * 9 / 8) // versions outlast their term by up to an eighth
+	first := slices.IndexFunc(starts, func(m *image) bool { return m == nil || m.parts[0].file.time.Before(horizon) })
+	slices.Reverse(starts[:first+1])
+	return starts
+}
+
+// restoreFrom returns ErrNoStart if the image is unsound, or if no receipt can be reached from it.
+func (a *Archives) restoreFrom(m *image, shard charter.Shard, c *store.Copy, commit func() error) (err error) {
+	c.Delete()
+	var at place
+	if m != nil {
+		at, err = m.fill(a.checker, c, commit, nil)
+	}
+	if _, is := errors.AsType[copyFailure](err); is {
+		return err
+	} else if err != nil {
+		a.noteBlock(m.parts[0], err)
+		return ErrNoStart
+	}
+	err = a.walk(shard, at, func(s step) error {
+		if err := follow(c, s); err != nil {
+			return err
+		}
+		c.Truncate(reference.TimeOf(c.Clock().Wall().Add(-a.Charter().Limits().Retention)))
+		return commit()
+	})
+	if c.KeepNewestFinal(); err == nil && c.HeldIndex() == 0 {
+		return ErrNoStart
+	}
+	return err
+}
+
+func follow(c *store.Copy, s step) error {
 	for _, e := range s.Entries {
 		if s.from < e.Index && e.Index <= s.to {
 			c.Append(e, store.Note{})
@@ -63,7 +100,7 @@ func follow(c *store.Copy, s step, commit func() error) error {
 			return errors.Join(fmt.Errorf("entry %d cannot be run as its receipt says: give the newest charter, and use the newest program", c.Ran().Index+1), c.Err(), c.TakeDivergence())
 		}
 	}
-	return commit()
+	return nil
 }
 
 func (a *Archives) noteUnreached(shard charter.Shard, reached uint64) {

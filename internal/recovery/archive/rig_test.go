@@ -273,7 +273,7 @@ func (r *rig) expectRecords(a *Archives, revision uint64) {
 }
 
 // expectRestored demands that the archives give both shards as they are now.
-func (r *rig) expectRestored(a *Archives) {
+func (r *rig) expectRestored(a *Archives) (copies []*store.Copy) {
 	r.Helper()
 	d := disk.NewMemory()
 	s := must(store.Open(d, charter.NewChecker(r.Charter), 1<<20))
@@ -289,7 +289,9 @@ func (r *rig) expectRestored(a *Archives) {
 				r.Errorf("%s is restored wrongly", key)
 			}
 		}
+		copies = append(copies, c)
 	}
+	return copies
 }
 
 // expectFindings demands that the archives have just some kinds of them, all in one server's.

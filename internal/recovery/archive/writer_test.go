@@ -177,6 +177,12 @@ func TestADailyCheckpointHasOnlyNewValuesAndSparesTheEarlierEntries(t *testing.T
 	}
 	r.expectRecords(a, r.truth(r.keys[0][1])[4].Record.Revision)
 
+	for _, c := range r.expectRestored(a) {
+		if c.VersionsWant() != nil {
+			t.Error("a shard is restored without its old versions")
+		}
+	}
+
 	a.Within(time.Now().Add(5*imageEvery/2), time.Time{})
 	a.Load(nil)
 	if first := a.shards[0].sections[0]; first.from.Index < images[1].point().Index {
