@@ -145,24 +145,32 @@ func TestOneFirmsSlanderPassesOverNoDisk(t *testing.T) {
 	})
 }
 
-// The first server had fetched the base when the firms signed. Its older disk takes the same receipt, but can never get the records.
+// The first server had fetched the base when the firms signed. Its older disk takes the same receipt, but cannot show that its records were kept, and so never fills.
 func TestARestoreIsAdvisedAgainIfItsFirstServerHasGoneBack(t *testing.T) {
 	play(t, sim.Setting{Retention: second, Lease: shortLease}, func(s *scene) {
 		older := s.backUp(a)
-		s.loseAllSince(func() {})
-		s.Kill(a)
 		for range 15 {
 			s.put(alice, "k", "new")
 			s.Wait(second)
 		}
-		s.Start(a)
+		s.wipe(a, c)
+		s.recoverAsAdvised()
 		s.expectWhole()
+		s.Kill(a)
+		s.put(alice, "k", "new")
+		s.Wait(3 * second)
 		newer, _ := s.snapshot(b)
-		s.wipe(a, b, c)
+		s.wipe(servers...)
 		s.StartOn(b, newer)
 		s.Wait(5 * second)
 		changes := s.advice()
 		changes[0].Seats = []string{union.Called(a), union.Called(b), union.Called(c)}
+		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+			if w, ok := f.(*frame.Want); ok && w.Need == frame.NeedTestimonies {
+				return nil
+			}
+			return f
+		})
 		s.StartOn(a, older)
 		s.amend(changes...)
 		s.Wait(30 * second)
