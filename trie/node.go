@@ -72,6 +72,8 @@ var (
 type Item struct {
 	Key   wire.Hash
 	Value []byte // empty only in a list of changes, where it removes the item
+	// Notes are a store's, on where it keeps what the value names. They are never hashed, and stay with the item for as long as its value does.
+	Notes [3]uint64
 }
 
 // Append appends the item's encoding.
@@ -96,13 +98,14 @@ func ascending(list []Item) bool {
 type Ref struct {
 	Hash  wire.Hash
 	Count uint64 // items in the subtree; not needed in the Ref of a root
-	Place uint64 // where a store keeps the node; never hashed
+	// Place and Hint say where a store keeps the node. They are never hashed.
+	Place, Hint uint64
 }
 
 // IsEmpty reports whether the subtree has no items.
 func (r Ref) IsEmpty() bool { return r.Hash == Empty }
 
-// A Node is a leaf or a branch. It never changes once it has been hashed.
+// A Node is a leaf or a branch. What has been hashed of it never changes.
 type Node struct {
 	Items    []Item       // of a leaf
 	Children *[Fanout]Ref // of a branch; nil in a leaf

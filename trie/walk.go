@@ -47,18 +47,25 @@ type Found struct {
 
 // Lookup finds a key's value.
 func Lookup(src Source, root Ref, key wire.Hash) (Found, error) {
+	found, _, err := LookupItem(src, root, key)
+	return found, err
+}
+
+// LookupItem is Lookup, and also returns the item, or nil.
+func LookupItem(src Source, root Ref, key wire.Hash) (Found, *Item, error) {
 	leaf, _, depth, err := Descend(src, root, Path{Prefix: key, Depth: MaxDepth})
 	found := Found{Cost: depth * maxBranchSize}
 	if leaf == nil {
-		return found, err
+		return found, nil, err
 	}
 	found.Cost += leaf.sizeBound()
 	for i := range leaf.Items {
 		if leaf.Items[i].Key == key {
 			found.Value = leaf.Items[i].Value
+			return found, &leaf.Items[i], nil
 		}
 	}
-	return found, nil
+	return found, nil, nil
 }
 
 // Walk visits the items at or after a key, in order, until each returns false. It loads only the

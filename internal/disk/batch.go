@@ -13,6 +13,7 @@ import (
 //	write  = 1 key value | 2 key | 3 lo hi         set, delete, delete a range; each with its length
 //	       | kind shard number 0                   delete a bulk row
 //	       | kind shard number size+1 value checksum[4]
+//	       | 4 kind shard number size+1 address    a bulk row whose value and checksum are in an annex
 //
 // follows is the address at which the batch before it ends. The salt is a secret
 // of the disk, so no client can store a value that looks like a batch, and the
@@ -29,6 +30,7 @@ const (
 	opSet         = 1
 	opDelete      = 2
 	opDeleteRange = 3
+	opAnnex       = 4
 
 	// MaxBatch bounds the bytes of one Commit, so that an offset in a file fits an address.
 	MaxBatch = 1 << 30
@@ -49,6 +51,9 @@ func (k BulkKey) checksum(value []byte) uint32 {
 type batch struct {
 	at, follows address
 	bytes       []byte
+
+	annexAt address
+	annex   []byte // nil if it has no row there
 }
 
 func (b *batch) end() address { return b.at + address(len(b.bytes)) }
@@ -62,14 +67,35 @@ func (b *batch) addOrdinary(op byte, fields ...[]byte) {
 
 // addBulk adds a value of that size, or a deletion.
 func (b *batch) addBulk(k BulkKey, size int32, value []byte) extent {
-	b.bytes = binary.AppendUvarint(append(b.bytes, k.Kind()), uint64(uint32(k.series)))
-	b.bytes = binary.AppendUvarint(binary.AppendUvarint(b.bytes, k.Number), uint64(size+1))
-	if size == deleted {
-		return extent{b.end() - 1, deleted, byte(k.Number)}
+	e := extent{when: b.end(), size: size, last: byte(k.Number)}
+	if b.bytes = appendBulkHead(b.bytes, k, size); size != deleted {
+		e.at = b.end()
+		b.bytes = appendChecked(b.bytes, k, value)
 	}
-	e := extent{b.end(), size, byte(k.Number)}
-	b.bytes = appendChecked(b.bytes, k, value)
 	return e
+}
+
+func appendBulkHead(b []byte, k BulkKey, size int32) []byte {
+	b = binary.AppendUvarint(append(b, k.Kind()), uint64(uint32(k.series)))
+	return binary.AppendUvarint(binary.AppendUvarint(b, k.Number), uint64(size+1))
+}
+
+// readBulkHead reads what follows the kind.
+func readBulkHead(kind byte, when address, in *varints) (BulkKey, extent) {
+	k := BulkOf(kind, uint32(in.Uint()), in.Uint())
+	return k, extent{when: when, size: int32(in.Uint() - 1), last: byte(k.Number)}
+}
+
+// from returns the batch's bytes from an address on, in the log or the annex. It is nil if the batch is, or lacks that address.
+func (b *batch) from(at address) []byte {
+	switch {
+	case b == nil:
+	case b.at <= at && at < b.end():
+		return b.bytes[at-b.at:]
+	case b.annexAt <= at && at < b.annexEnd():
+		return b.annex[at-b.annexAt:]
+	}
+	return nil
 }
 
 func appendChecked(b []byte, k BulkKey, value []byte) []byte {
@@ -83,7 +109,7 @@ func (b *batch) reserveTrailer() { b.bytes = slices.Grow(b.bytes, headerSize+blo
 // part of a block that it has not cached, the operating system would first read it.
 func (b *batch) withTrailer(s salt) []byte {
 	all := append(b.bytes, make([]byte, headerSize+(-(b.end()+headerSize))%blockSize)...)
-	mark := batch{b.end(), b.follows, all[len(b.bytes):][:headerSize]}
+	mark := batch{at: b.end(), follows: b.follows, bytes: all[len(b.bytes):][:headerSize]}
 	b.finish(s)
 	mark.finish(s)
 	return all
@@ -122,15 +148,25 @@ func (b *batch) replay(l *layer) bool {
 	for len(in.Rest) > 0 {
 		at := here()
 		switch op := in.Byte(); {
-		case op == opSet:
-			l.setRow(at, field(), owned(field()))
-		case op == opDelete:
-			l.setRow(at, field(), nil)
+		case op == opSet || op == opDelete:
+			key, value := field(), []byte(nil)
+			if op == opSet {
+				value = field()
+			}
+			if len(key) == 0 {
+				return false
+			}
+			l.setRow(at, key, value)
 		case op == opDeleteRange:
 			l.deleteRange(at, field(), field())
+		case op == opAnnex:
+			k, e := readBulkHead(in.Byte(), at, &in)
+			if e.at = address(in.Uint()); bulkLength[k.Kind()] == 0 {
+				return false
+			}
+			l.setBulk(k, e)
 		case bulkLength[op] > 0:
-			k := BulkKey{uint64(op)<<32 | uint64(uint32(in.Uint())), in.Uint()}
-			e := extent{at, int32(in.Uint() - 1), byte(k.Number)}
+			k, e := readBulkHead(op, at, &in)
 			if e.size != deleted {
 				e.at = here()
 				in.Take(uint64(uint32(e.size)) + checksumSize)

@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-
-	"github.com/RaduBerinde/btreemap"
 )
 
 var breakdownFile = flag.String("breakdown", "", "for TestBreakdown, a `file` of a server's log")
@@ -34,9 +32,10 @@ func TestBreakdown(t *testing.T) {
 		l := newLayer()
 		b.replay(l)
 		sizes["all"] += len(b.bytes)
-		for key, writes := range l.rows.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
-			for w := writes; w != nil; w = w.older {
-				sizes[key[:1]] += len(key) + len(w.value)
+		for _, rows := range l.rows {
+			for i := 0; rows != nil && i < len(rows.list); i++ {
+				w := rows.list[i]
+				sizes[string(w.key[:1])] += len(w.key) + len(w.value)
 			}
 		}
 		for _, kind := range bulkKinds {

@@ -74,8 +74,8 @@ func (c *collector) run() error {
 // collect takes a census, and frees the files that are worth it.
 func (c *collector) collect() error {
 	d, start := c.d, time.Now()
-	// The log's files from here on can still gain rows that the census misses.
-	indexed := d.indexed.file()
+	// The log's files from here on, and their annexes, can still gain rows that the census misses.
+	indexed := d.indexed
 	c.due = false
 	sizes := d.files.sizes()
 	isScrubbing := c.scrubber.due()
@@ -102,7 +102,10 @@ func (c *collector) collect() error {
 			delete(sizes, number)
 		}
 	}
-	maps.DeleteFunc(sizes, func(number uint32, _ int64) bool { return isLog(number) && number >= indexed })
+	for _, number := range d.files.annexesBeyond(indexed) {
+		delete(sizes, number)
+	}
+	maps.DeleteFunc(sizes, func(number uint32, _ int64) bool { return isLog(number) && number >= indexed.file() })
 	victims, more := chooseVictims(holdings, sizes, roundFiles*d.files.full)
 	c.emptiest = emptiest(holdings, sizes)
 	chosen := len(victims)
@@ -126,6 +129,7 @@ func (c *collector) collect() error {
 	if err := d.flushIndex(); err != nil {
 		return err
 	}
+	d.files.retire(victims)
 	d.mu.Lock()
 	c.retired, d.readers = append(c.retired, retirement{victims, d.readers}), new(atomic.Int32)
 	d.mu.Unlock()
@@ -266,7 +270,7 @@ func (c *collector) evacuate(victim uint32, h holding, size int64) error {
 		}
 		c.copies = slices.Grow(c.copies, max(0, min(stepBytes, int(h.live))-len(c.copies)))
 		if len(c.copies) == 0 && (c.next == 0 || c.next.offset() >= d.files.full) {
-			c.next = d.files.unused(false)
+			c.next = d.files.newSurvivors()
 		}
 		_, err := r.loadAll(parseBulk(name), leaving, func(k BulkKey, value []byte) bool {
 			p[byte(k.Number)].at = c.next + address(len(c.copies))

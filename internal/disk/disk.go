@@ -3,7 +3,8 @@
 // Everything that a server did in a moment is one batch with one sync. One goroutine owns the [Disk]; others read a [View].
 //
 // Some kinds of row, whose keys end in a number that counts up, are bulk rows (pages.go). Their bytes are written once,
-// to the log, and stay there until they are deleted. All other rows are also copied into an index.
+// to the log or its annex (annex.go), and stay there until they are deleted or their file is collected. Whoever remembers
+// where reads them without the index (hint.go). All other rows are also copied into that index.
 package disk
 
 // A Reader reads keys and values.
@@ -29,6 +30,8 @@ type View interface {
 type Disk interface {
 	Reader
 	Set(key, value []byte)
+	// Put is Set for a bulk row. It returns where that will be.
+	Put(k BulkKey, value []byte, life Life) Hint
 	Delete(key []byte)
 	// DeleteRange deletes the keys in [lo, hi).
 	DeleteRange(lo, hi []byte)

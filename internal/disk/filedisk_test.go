@@ -35,9 +35,12 @@ func tiny(fs vfs.FS) Options {
 }
 
 // A scribbler makes the same random writes to several Disks.
-type scribbler struct{ *rand.Rand }
+type scribbler struct {
+	*rand.Rand
+	usesAnnex bool
+}
 
-func newScribbler(seed uint64) scribbler { return scribbler{rand.New(rand.NewPCG(seed, 3))} }
+func newScribbler(seed uint64) scribbler { return scribbler{Rand: rand.New(rand.NewPCG(seed, 3))} }
 
 // key returns an ordinary key, or a bulk key near the edge of a page.
 func (s scribbler) key() []byte {
@@ -75,6 +78,8 @@ func (s scribbler) write(n int, disks ...Disk) {
 				d.DeleteRange(lo, hi)
 			case luck < 25:
 				d.Delete(key)
+			case s.usesAnnex && luck < 55 && isBulk(key):
+				d.Put(parseBulk(key), value, Settled)
 			default:
 				d.Set(key, value)
 			}
@@ -119,6 +124,7 @@ func TestFilesAgainstMemory(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		s, d, model := newScribbler(rapid.Uint64().Draw(t, "seed")), newTestDisk(true), NewMemory()
+		s.usesAnnex = rapid.Bool().Draw(t, "annex")
 		var views [][2]View
 		var syncs []func() error
 		closeViews := func(n int) {

@@ -3,8 +3,8 @@ package disk
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/RaduBerinde/btreemap"
@@ -15,7 +15,7 @@ import (
 // only grows, and every write has its address, which also tells its order. So a
 // reader sees the disk as it was at any address by ignoring what lies beyond.
 type layer struct {
-	rows   *btreemap.BTreeMap[string, *rowWrite]
+	rows   [256]*rowWrites // by their first byte
 	bulk   [len(bulkKinds)]bulkWrites
 	ranges []deletedRange
 
@@ -67,12 +67,6 @@ func (l *layer) ofKind(kind byte) *bulkWrites {
 	return &l.bulk[slices.Index(bulkKinds[:], kind)]
 }
 
-type rowWrite struct {
-	at    address
-	value []byte    // nil for a deletion
-	older *rowWrite // of the same row
-}
-
 // A deletedRange covers a page wholly, if it covers its name, or not at all.
 type deletedRange struct {
 	at             address
@@ -88,14 +82,31 @@ func headOf(key []byte) uint64 {
 	return binary.BigEndian.Uint64(head[:])
 }
 
-func newLayer() *layer {
-	return &layer{rows: btreemap.New[string, *rowWrite](16, strings.Compare)}
+func newLayer() *layer { return new(layer) }
+
+// setRow copies its arguments. A nil value deletes the row.
+func (l *layer) setRow(at address, key, value []byte) {
+	if l.rows[key[0]] == nil {
+		l.rows[key[0]] = new(rowWrites)
+	}
+	l.rows[key[0]].add(at, key, value)
+	l.writes, l.last = l.writes+1, at
 }
 
-func (l *layer) setRow(at address, key, value []byte) {
-	w := &rowWrite{at: at, value: value}
-	_, w.older, _ = l.rows.ReplaceOrInsert(string(key), w)
-	l.writes, l.last = l.writes+1, at
+// keys yields those of the layer's ordinary rows in [lo, hi), in order. Neither bound is empty.
+func (l *layer) keys(lo, hi []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, w := range l.rows[lo[0] : int(hi[0])+1] {
+			if w == nil || bytes.Compare(w.list[0].key[:1], hi) >= 0 {
+				continue
+			}
+			for key := range w.tree().Ascend(btreemap.GE(lo), btreemap.LT(hi)) {
+				if !yield(key) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (l *layer) setBulk(k BulkKey, e extent) {
@@ -104,7 +115,7 @@ func (l *layer) setBulk(k BulkKey, e extent) {
 		w.loose = slices.Grow(w.loose, len(w.loose)) // append alone would copy five times as much
 	}
 	w.loose = append(w.loose, bulkWrite{k.with(0), e})
-	l.writes, l.last, l.deletes = l.writes+1, e.at, l.deletes || e.size == deleted
+	l.writes, l.last, l.deletes = l.writes+1, e.when, l.deletes || e.size == deleted
 }
 
 // deleteRange deletes key by key in the pages at the range's ends.
@@ -116,7 +127,7 @@ func (l *layer) deleteRange(at address, lo, hi []byte) {
 		for last := 0; ok && last < 256; last++ {
 			k := page.with(byte(last))
 			if key = k.Append(key[:0]); within(key, lo, hi) {
-				l.setBulk(k, extent{at, deleted, byte(last)})
+				l.setBulk(k, extent{when: at, size: deleted, last: byte(last)})
 			}
 		}
 	}
@@ -145,8 +156,8 @@ func (l *layer) cut(key []byte, limit address) address {
 // findRow returns what the layer made of a row before limit, if it touched it.
 func (l *layer) findRow(key []byte, limit address) (value []byte, touched bool) {
 	cut := l.cut(key, limit)
-	for _, w, _ := l.rows.Get(string(key)); w != nil && cut <= w.at; w = w.older {
-		if w.at < limit {
+	if len(key) > 0 && l.rows[key[0]] != nil {
+		if w := l.rows[key[0]].find(key, limit); w != nil && cut <= w.at {
 			return w.value, true
 		}
 	}
@@ -160,10 +171,10 @@ func (l *layer) changes(page BulkKey, name []byte, limit address) (list []extent
 	if all := l.ofKind(page.Kind()).pages()[page]; all != nil {
 		list = *all
 	}
-	for len(list) > 0 && list[0].at <= cut {
+	for len(list) > 0 && list[0].when <= cut {
 		list = list[1:]
 	}
-	for len(list) > 0 && list[len(list)-1].at >= limit {
+	for len(list) > 0 && list[len(list)-1].when >= limit {
 		list = list[:len(list)-1]
 	}
 	return list, cut > 0
@@ -196,9 +207,9 @@ func (s *stretches) next() (keys [][]byte) {
 
 // after returns the key of the row that follows so many in [lo, hi), or else hi.
 func (l *layer) after(rows int, lo, hi []byte) []byte {
-	for key := range l.rows.Ascend(btreemap.GE(string(lo)), btreemap.LT(string(hi))) {
+	for key := range l.keys(lo, hi) {
 		if rows--; rows < 0 {
-			return []byte(key)
+			return key
 		}
 	}
 	return hi
@@ -206,10 +217,7 @@ func (l *layer) after(rows int, lo, hi []byte) []byte {
 
 // appendKeys appends the layer's rows and pages in [lo, hi).
 func (l *layer) appendKeys(keys [][]byte, lo, hi []byte) [][]byte {
-	for key := range l.rows.Ascend(btreemap.GE(string(lo)), btreemap.LT(string(hi))) {
-		keys = append(keys, []byte(key))
-	}
-	return l.appendPages(keys, lo, hi)
+	return l.appendPages(slices.AppendSeq(keys, l.keys(lo, hi)), lo, hi)
 }
 
 func (l *layer) appendPages(keys [][]byte, lo, hi []byte) [][]byte {
@@ -234,14 +242,19 @@ func (l *layer) addTo(b *pebble.Batch) {
 		_ = b.DeleteRange(r.lo, r.hi, nil)
 	}
 	// In order of keys, which spares the index's skip list most of its search.
-	var scratch []byte
-	for key, w := range l.rows.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
-		if scratch = append(scratch[:0], key...); w.value != nil && l.cut(scratch, noLimit) <= w.at {
-			_ = b.Set(scratch, w.value, nil)
-		} else {
-			_ = b.Delete(scratch, nil)
+	for _, rows := range l.rows {
+		if rows == nil {
+			continue
+		}
+		for w := range rows.newest {
+			if w.value != nil && l.cut(w.key, noLimit) <= w.at {
+				_ = b.Set(w.key, w.value, nil)
+			} else {
+				_ = b.Delete(w.key, nil)
+			}
 		}
 	}
+	var scratch []byte
 	names := l.appendPages(nil, nil, []byte{0xff})
 	slices.SortFunc(names, bytes.Compare)
 	for _, name := range names {

@@ -17,11 +17,11 @@ type neighbourhood struct {
 
 func (e extent) end() address { return e.at + address(e.size) + checksumSize }
 
-// neighbourhoodsOf returns each extent's, which is nil if it lies alone.
+// neighbourhoodsOf returns each extent's, which is nil if it lies alone, or was not written below an address.
 func neighbourhoodsOf(extents []extent, below address) []*neighbourhood {
 	order, list := make([]int, 0, len(extents)), make([]*neighbourhood, len(extents))
 	for i, e := range extents {
-		if e.at != 0 && e.size <= rowBufferSize && e.end() <= below {
+		if e.at != 0 && e.size <= rowBufferSize && e.when < below {
 			order = append(order, i)
 		}
 	}
@@ -45,10 +45,11 @@ func (r *reading) loadFrom(n *neighbourhood, k BulkKey, e extent, buf []byte) (v
 		return r.load(k, e, buf)
 	}
 	if n.bytes == nil {
-		n.bytes = make([]byte, n.to-n.from)
-		if slow, err = r.d.readFile(n.from, n.bytes); err != nil {
+		read := make([]byte, n.to-n.from)
+		if slow, err = r.d.readFile(n.from, read); err != nil {
 			return nil, false, err
 		}
+		n.bytes = read
 	}
 	value, err = k.checked(e, n.bytes[e.at-n.from:e.end()-n.from])
 	return value, slow, err

@@ -80,8 +80,9 @@ func within(key, lo, hi []byte) bool {
 // An extent says where the value of one of a page's keys is.
 type extent struct {
 	at   address
-	size int32 // or deleted
-	last byte  // of the key
+	when address // of the write in the log, which tells its order; 0 once it is in the index
+	size int32   // or deleted
+	last byte    // of the key
 }
 
 const deleted = -1

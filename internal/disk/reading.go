@@ -88,12 +88,8 @@ func (d *fileDisk) cannotRead(err error) error {
 
 func (r *reading) Get(key []byte) (value []byte, err error) {
 	if isBulk(key) {
-		k := parseBulk(key)
-		var e extent
-		if e, err = r.find(k); err == nil && e.at != 0 {
-			value, _, err = r.load(k, e, nil)
-		}
-		return value, r.d.cannotRead(err)
+		value, _, err = r.getAt(parseBulk(key), 0)
+		return value, err
 	}
 	if value, touched := r.findRow(key); touched || bytes.HasPrefix(key, markKey[:1]) {
 		return bytes.Clone(value), nil
@@ -227,9 +223,7 @@ func (k BulkKey) checked(e extent, b []byte) ([]byte, error) {
 	return b[:e.size], nil
 }
 
-func (b *batch) copyTo(to []byte, at address) bool {
-	return b != nil && b.at <= at && at < b.end() && copy(to, b.bytes[at-b.at:]) > 0
-}
+func (b *batch) copyTo(to []byte, at address) bool { return copy(to, b.from(at)) > 0 }
 
 func (d *fileDisk) copyUnsynced(to []byte, at address) bool {
 	d.mu.Lock()
@@ -273,7 +267,12 @@ func withReading(from Reader, use func(*reading) error) (ok bool, err error) {
 // GetAll visits bulk rows in the order given, with their positions, until each returns false. A value is nil if its
 // key is absent, and is valid only during the call.
 func GetAll(from Reader, keys []BulkKey, each func(i int, value []byte) bool) error {
-	if ok, err := withReading(from, func(r *reading) error { return r.getAll(keys, each) }); ok {
+	return GetAllAt(from, keys, make([]Hint, len(keys)), each)
+}
+
+// GetAllAt is GetAll with a hint for each row, which it corrects before it visits that row.
+func GetAllAt(from Reader, keys []BulkKey, hints []Hint, each func(i int, value []byte) bool) error {
+	if ok, err := withReading(from, func(r *reading) error { return r.getAll(keys, hints, each) }); ok {
 		return err
 	}
 	for i, k := range keys {
@@ -306,11 +305,21 @@ const readsAtOnce = 32
 const rowBufferSize = 4 << 10
 
 // getAll asks the device for a group of rows together, once one of them has had to wait.
-func (r *reading) getAll(keys []BulkKey, each func(i int, value []byte) bool) (err error) {
+func (r *reading) getAll(keys []BulkKey, hints []Hint, each func(i int, value []byte) bool) error {
 	buf := make([]byte, rowBufferSize)
-	extents := make([]extent, len(keys))
-	err = inOrder(r, keys, pagesEach, BulkKey.compare, func(r *reading, i int) (err error) {
+	extents, isHinted := make([]extent, len(keys)), make([]bool, len(keys))
+	var sought []int
+	for i, h := range hints {
+		if extents[i] = r.follow(h); extents[i].at != 0 {
+			isHinted[i] = true
+		} else {
+			sought = append(sought, i)
+		}
+	}
+	err := inOrder(r, sought, pagesEach, func(a, b int) int { return keys[a].compare(keys[b]) }, func(r *reading, n int) (err error) {
+		i := sought[n]
 		extents[i], err = r.find(keys[i])
+		hints[i] = extents[i].hint()
 		return err
 	})
 	if err != nil {
@@ -325,6 +334,9 @@ func (r *reading) getAll(keys []BulkKey, each func(i int, value []byte) bool) (e
 		slow := false
 		if extents[i].at != 0 {
 			value, slow, err = r.loadFrom(near[i], k, extents[i], buf)
+		}
+		if err != nil && isHinted[i] {
+			value, hints[i], err = r.getAt(k, 0)
 		}
 		if slow && i >= asked {
 			asked = min(i+1+readsAtOnce, len(keys))

@@ -69,7 +69,7 @@ func (d *fileDisk) recover(logger *slog.Logger) error {
 	if torn != 0 {
 		logger.Warn("the log ends in a torn batch, as after a power failure; it is left out", "at", torn.String())
 	}
-	d.next = d.files.unused(true)
+	d.next = d.files.unusedLog()
 	d.freeze()
 	return d.cannotRead(d.collector.scrubber.resume(&reading{index: d.index}))
 }

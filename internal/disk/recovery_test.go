@@ -81,15 +81,18 @@ func eachSeed(t *testing.T, seeds uint64, run func(t *testing.T, seed uint64)) {
 // The power fails just before a random change to the file system, be it by a sync,
 // the index, the collector or recovery itself. A random part of what was not
 // synced survives, and the story goes on from there.
-func TestPowerLossAtAnyInstant(t *testing.T) { losePower(t, 12, [...]int{30, 300}) }
+func TestPowerLossAtAnyInstant(t *testing.T) { losePower(t, 12, [...]int{30, 300}, false) }
+
+func TestPowerLossWithAnnexes(t *testing.T) { losePower(t, 12, [...]int{60, 600}, true) }
 
 // A process recycles only the files that it began, so these live longer.
-func TestPowerLossInRecycledFiles(t *testing.T) { losePower(t, 4, [...]int{1000, 2000}) }
+func TestPowerLossInRecycledFiles(t *testing.T) { losePower(t, 4, [...]int{1000, 2000}, false) }
 
 // losePower cuts the power within one of two numbers of changes after each start.
-func losePower(t *testing.T, seeds uint64, within [2]int) {
+func losePower(t *testing.T, seeds uint64, within [2]int, usesAnnex bool) {
 	eachSeed(t, seeds, func(t *testing.T, seed uint64) {
 		s, fs, rng := newStory(seed), vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 4))
+		s.usesAnnex = usesAnnex
 		var durable int64
 		for range 12 {
 			var mu sync.Mutex
@@ -156,8 +159,9 @@ func TestWhatARestartBelievesIsDurable(t *testing.T) {
 
 // The disk fills up, or a sync fails, under the log, the index or the collector.
 func TestFailedWriteStopsTheDiskAndLosesNothing(t *testing.T) {
-	eachSeed(t, 12, func(t *testing.T, seed uint64) {
+	eachSeed(t, 18, func(t *testing.T, seed uint64) {
 		s, fs := newStory(seed), vfs.NewCrashableMem()
+		s.usesAnnex = seed >= 12
 		suffix := [...]string{".batches", ".survivors", ".sst"}[seed%3]
 		cause, kinds := syscall.ENOSPC, []errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileWriteAt}
 		if seed%2 == 0 {

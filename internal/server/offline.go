@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"quayside.example/ledgerwatch/chain"
@@ -32,7 +30,7 @@ type Offline struct {
 
 // WithOffline opens a stopped server's data directory. If do succeeds, all its changes are synced as one batch. Otherwise there are none.
 func WithOffline(dir string, do func(*Offline) error) (err error) {
-	if _, err := os.Stat(filepath.Join(dir, store.Format)); err != nil {
+	if err := store.CheckLabel(dir); err != nil {
 		return fmt.Errorf("%s is not a data directory of this program's servers (%w): check --data", dir, err)
 	}
 	if err := store.ClaimFolder(dir); err != nil {

@@ -41,6 +41,7 @@ type lookup struct {
 	isWrite, withValue bool
 
 	record reference.Record
+	at     address
 	value  reference.Value
 }
 
@@ -92,6 +93,7 @@ func (c *Copy) expect(key []byte, isWrite, withValue bool) Ticket {
 	l := lookup{search: c.searchInMemory(reference.RecordKey(key)), copy: c, life: c.life, fetchedClock: c.fetchedClock, isWrite: isWrite, withValue: withValue}
 	if l.isOver() && withValue {
 		l.record, _ = c.machine.Lookup(key) // the source keeps its own failure
+		l.at = c.addressOfValue(&l.record)
 	}
 	lacksValue := l.record.Exists() && c.store.values.Get(c.valueKey(&l.record)) == nil
 	if l.isOver() && !lacksValue || len(a.lookups) == mostLookups {
@@ -139,25 +141,35 @@ func (r *Reading) read(lookups []lookup) {
 	}
 	searchAll(r.view, searches)
 
-	var wanting []*lookup
+	var wanting, unplaced []*lookup
 	var sought []soughtVersion
 	room := valueBytesEach
 	for i := range lookups {
 		l := &lookups[i]
 		if l.withValue && !l.record.Exists() {
-			l.record, _ = reference.ParseRecord(l.item())
+			item := l.item()
+			l.record, _ = reference.ParseRecord(item.Value)
+			l.at = addressOf(item)
 		}
-		if l.record.Exists() && int(l.record.Size) <= room {
-			room -= int(l.record.Size)
-			wanting, sought = append(wanting, l), append(sought, soughtVersion{l.shard, l.record.Link(), l.fetchedClock})
+		if !l.record.Exists() || int(l.record.Size) > room {
+			continue
+		}
+		if room, wanting = room-int(l.record.Size), append(wanting, l); l.at.slot == 0 {
+			unplaced, sought = append(unplaced, l), append(sought, soughtVersion{l.shard, l.record.Link(), l.fetchedClock})
 		}
 	}
 	slots, _ := findSlots(r.view, sought)
-	rows := make([]disk.BulkKey, len(slots))
 	for i, slot := range slots {
-		rows[i] = disk.BulkOf(rowValue, uint32(wanting[i].shard), slot)
+		unplaced[i].at.slot = slot
 	}
-	_ = disk.GetAll(r.view, rows, func(i int, value []byte) bool {
+	rows, hints := make([]disk.BulkKey, len(wanting)), make([]disk.Hint, len(wanting))
+	for i, l := range wanting {
+		rows[i], hints[i] = disk.BulkOf(rowValue, uint32(l.shard), l.at.slot), l.at.value
+	}
+	_ = disk.GetAllAt(r.view, rows, hints, func(i int, value []byte) bool {
+		if hints[i] != wanting[i].at.value {
+			wanting[i].stale++
+		}
 		if wanting[i].record.Holds(value) {
 			wanting[i].value = slices.Clone(value)
 		}

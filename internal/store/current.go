@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/cache"
+	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -17,6 +18,9 @@ type Current struct {
 	key  wire.Hash // in the trie
 	Hash wire.Hash // see [epoch.RecordHash]
 	reference.Record
+
+	slot  uint64 // and the hint of its value, if they are known
+	value disk.Hint
 }
 
 // Current returns a key's record, which is valid until the Store is next used. It is nil if the key has a transaction pending, or [Copy.Records] is nil.
@@ -29,14 +33,15 @@ func (c *Copy) Current(key []byte) *Current {
 	}
 	inTrie := reference.RecordKey(key)
 	if cached := c.store.currents.Get(c.currentKey(inTrie)); cached != nil && cached.key == inTrie {
+		c.store.sightings.note(&cached.History, cached.slot, cached.value)
 		return cached
 	}
 	state, err := c.machine.KeyState(key)
 	if err != nil || state.IsPending() {
 		return nil
 	}
-	found := &c.store.current
-	*found = Current{inTrie, epoch.RecordHash(&state.Record), state.Record}
+	found, at := &c.store.current, c.addressOfValue(&state.Record)
+	*found = Current{inTrie, epoch.RecordHash(&state.Record), state.Record, at.slot, at.value}
 	c.store.currents.Put(c.currentKey(inTrie), *found, int(unsafe.Sizeof(*found))*3/2, 1) // a third of a table is vacant
 	return found
 }
@@ -96,7 +101,7 @@ func (c *Copy) Before(later *Current) (reference.Point, *Current) {
 	if err != nil || old.IsPending() || !isHere || !leadsBack {
 		return reference.Point{}, nil
 	}
-	c.store.current = Current{later.key, epoch.RecordHash(&old.Record), old.Record}
+	c.store.current = Current{key: later.key, Hash: epoch.RecordHash(&old.Record), Record: old.Record}
 	return at, &c.store.current
 }
 

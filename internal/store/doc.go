@@ -12,6 +12,8 @@
 // then is the checkpoint stored, with its nodes and versions. So nothing on the disk ever has to be undone:
 // both undoing and restarting go back to a checkpoint, from which the owner runs the entries again.
 //
+// The trie's rows also say where their children and their records are, so that most reads need no index (hints.go).
+//
 // Whatever makes a row unnecessary also lists it as garbage, with the condition on which it may go (garbage.go).
 //
 // # Rows
@@ -21,11 +23,11 @@
 //	'x'                           the [Format]
 //	'a' number                    a row of the server's own log
 //	's'                           the copy's state (state.go)
-//	'c' index                     hash[32] heard said (first slot) (a salt for each write) entry
+//	'c' index                     hash[32] heard said (first slot) (a salt for each write) entry, and perhaps a hint for each write
 //	'o' index hash[32]            the same, for an entry that was set aside
 //	'h' index                     a [Final]: point checkpoint proof
 //	't' index                     a stored checkpoint: point ref clock
-//	'b' place                     a node of the trie, and then the places of its children
+//	'b' place                     a node of the trie, the places of its children, and then their hints or its records' addresses (hints.go)
 //	'v' slot                      a value
 //	'w' slot                      salt[16] version
 //	'r' revision index position   the slot of a version, in order of revision; the key may end in a hash, and the row in a mark (index.go)
@@ -33,6 +35,7 @@
 //	'p' proposal                  an unfinished transaction, and then its values (prepared.go)
 //	'f'                           the fill that is under way: final ref (first place)
 //	'g' queue at serial           a list of garbage
+//	'u'                           the key in the trie from which hints are being renewed (renewal.go)
 //
 // where ref = hash[32] count place. A place, like a slot, is given out once.
 package store

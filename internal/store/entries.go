@@ -5,6 +5,7 @@ import (
 	"iter"
 	"unsafe"
 
+	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
@@ -18,13 +19,18 @@ type entryRow struct {
 	*reference.Entry
 	note      Note
 	firstSlot uint64
-	salts     []byte // one for each slot, so that to run the entry needs no values
+	salts     []byte      // one for each slot, so that to run the entry needs no values
+	hints     []disk.Hint // of the slots' values, or none
 }
 
 func (row *entryRow) append(b []byte) []byte {
 	hash := row.Point().Hash
 	b = appendNumbers(append(b, hash[:]...), row.note.Heard, row.note.Said, row.firstSlot)
-	return row.Append(wire.AppendBytes(b, row.salts))
+	b = row.Append(wire.AppendBytes(b, row.salts))
+	for _, hint := range row.hints {
+		b = wire.AppendUint(b, hint)
+	}
+	return b
 }
 
 func readEntryHead(r *wire.Reader) (wire.Hash, Note) { return r.Hash(), Note{r.Uint(), r.Uint()} }
@@ -33,7 +39,9 @@ func (row *entryRow) read(r *wire.Reader) {
 	hash, note := readEntryHead(r)
 	row.note, row.firstSlot = note, r.Uint()
 	row.salts, row.Entry = r.Bytes(reference.MaxRequests*reference.SaltSize), new(reference.Entry)
-	row.Read(r)
+	for row.Read(r); r.Err() == nil && len(r.Rest()) > 0; {
+		row.hints = append(row.hints, disk.Hint(r.Uint()))
+	}
 	if r.Err() == nil && row.Point().Hash != hash {
 		r.Fail("an entry with the wrong hash")
 	}
@@ -59,19 +67,32 @@ func (row *entryRow) salt(slot uint64) []byte {
 	return row.salts[(slot-row.firstSlot)*reference.SaltSize:][:reference.SaltSize]
 }
 
+func (row *entryRow) hint(slot uint64) disk.Hint {
+	if i := slot - row.firstSlot; i < uint64(len(row.hints)) {
+		return row.hints[i]
+	}
+	return 0
+}
+
 func (c *Copy) writeEntry(e *reference.Entry, note Note) bool {
 	s, row := c.store, &entryRow{Entry: e, note: note, firstSlot: c.lastSlot + 1}
 	for i, slot := range row.slots() {
 		c.lastSlot, c.lastWrite = slot, max(c.lastWrite, e.Index)
 		var salt [reference.SaltSize]byte
+		var hint disk.Hint
 		if size := e.Requests[i].ValueSize(); size > 0 {
 			if !c.require(i < len(e.Values) && len(e.Values[i]) == size, "an entry comes with its values") {
 				return false
 			}
-			c.set(rowValue, slot, e.Values[i])
-			salt = e.Values[i].Salt()
+			life := disk.Lasting
+			if e.Requests[i].Op == reference.Transact { // each of its versions gets a copy
+				life = disk.Brief
+			}
+			hint, salt = c.put(rowValue, slot, e.Values[i], life), e.Values[i].Salt()
 		}
-		row.salts = append(row.salts, salt[:]...)
+		if row.salts = append(row.salts, salt[:]...); !s.hasEarlierFormat {
+			row.hints = append(row.hints, hint)
+		}
 	}
 	s.row = row.append(s.row[:0])
 	c.set(rowEntry, e.Index, s.row)
@@ -133,7 +154,7 @@ func (c *Copy) whole(row *entryRow) *reference.Entry {
 	e.Values = make([]reference.Value, len(e.Requests))
 	for i, slot := range row.slots() {
 		if e.Requests[i].ValueSize() > 0 {
-			e.Values[i] = c.get(rowValue, slot)
+			e.Values[i] = c.getAt(rowValue, slot, row.hint(slot))
 		}
 		if !e.Requests[i].Carries(e.Values[i]) {
 			c.damaged("a value")

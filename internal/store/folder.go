@@ -13,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/durable"
 	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // Format names the layout of a server's data: the rows in the package comment, and the server's own. Any change
@@ -20,7 +21,10 @@ import (
 //
 // It is kept in a row, which backups carry. It is also the name of an empty file in the data folder, because
 // opening a disk already rewrites some files, and a folder of another format must be left as it is.
-const Format = formatPrefix + "3"
+const Format = formatPrefix + "4"
+
+// earlierFormat has no hints, and no annexes. A disk keeps to it, even a new one, for as long as the firms may go back to its programs.
+const earlierFormat = formatPrefix + "3"
 
 const (
 	formatPrefix = "format-"
@@ -34,7 +38,7 @@ var errSecondDesign = errors.New("it was written by a Ledgerwatch of the second 
 	"keep it, export the old union's records with the old program, start this server on an empty folder, and import them")
 
 func otherFormat(format string) error {
-	return fmt.Errorf("it has %s, and this program reads only %s; keep it, and run the program that wrote it", format, Format)
+	return fmt.Errorf("it has %s, and this program reads only %s and %s; keep it, and run the program that wrote it", format, earlierFormat, Format)
 }
 
 // ClaimFolder prepares a data folder for [disk.Open]. It makes and labels a new one. If the folder holds
@@ -50,7 +54,7 @@ func ClaimFolder(dir string) error {
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return fmt.Errorf("cannot create the data folder: %w", err)
 	}
-	for _, name := range []string{barToSecondDesign, Format} {
+	for _, name := range []string{barToSecondDesign, earlierFormat} {
 		if err := durable.WriteFile(filepath.Join(dir, name), nil, 0o600); err != nil {
 			return disk.CannotWrite("the label of the data folder", err)
 		}
@@ -58,18 +62,52 @@ func ClaimFolder(dir string) error {
 	return nil
 }
 
-// LabelRules has [ClaimFolder] refuse the folder in any program that lacks some rules.
+// CheckLabel returns an error unless [ClaimFolder] has labelled a folder, in any format.
+func CheckLabel(dir string) error {
+	_, err := os.Stat(filepath.Join(dir, barToSecondDesign))
+	return err
+}
+
+// LabelRules has [ClaimFolder] refuse the folder in any program that lacks some rules. From the fifth on, that is also any that lacks the [Format].
 func LabelRules(dir string, rules int) error {
-	path := filepath.Join(dir, rulesPrefix+strconv.Itoa(rules))
-	if _, err := os.Stat(path); err == nil || rules == charter.FirstRules {
+	if rules == charter.FirstRules {
+		return nil
+	}
+	if err := label(dir, rulesPrefix+strconv.Itoa(rules)); err != nil || rules < charter.FifthRules {
+		return err
+	}
+	if err := label(dir, Format); err != nil {
+		return err
+	}
+	if err := os.Remove(filepath.Join(dir, earlierFormat)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func label(dir, name string) error {
+	path := filepath.Join(dir, name)
+	if _, err := os.Stat(path); err == nil {
 		return nil
 	}
 	return durable.WriteFile(path, nil, 0o600)
 }
 
-// KeepOldLayoutWhile has the store write only rows that the programs of rules 4 can read, for as long as the firms may go back to those.
-// So a fetched version is filed under its place alone. From rules 5 on, [LabelRules] keeps such programs out, and the format keeps its number.
-func (s *Store) KeepOldLayoutWhile(mayGoBack func() bool) { s.mayGoBack = mayGoBack }
+// Upgrade switches to the [Format], for good. Call it once the firms cannot go back to the programs of rules 4. Until then the store writes only rows
+// that those can read, and so files a fetched version under its place alone. Rows of both formats can always be read, and renewals convert the tries.
+func (s *Store) Upgrade() {
+	if !s.hasEarlierFormat {
+		return
+	}
+	s.hasEarlierFormat = false
+	s.disk.Set([]byte{rowFormat}, []byte(Format))
+	s.disk.View().Close() // so that renewals see all that has no hints
+	for _, c := range s.copies {
+		if !c.stored.ref.IsEmpty() {
+			c.setRenewal(new(wire.Hash))
+		}
+	}
+}
 
 // CheckRules returns an error, for an operator, unless this program can serve a data folder under those rules.
 func CheckRules(rules int) error {
@@ -87,7 +125,7 @@ func inspectFolder(dir string) (labelled bool, err error) {
 	used, rules := false, charter.FirstRules
 	for _, file := range files {
 		switch name := file.Name(); {
-		case name == Format:
+		case name == Format || name == earlierFormat:
 			labelled = true
 		case strings.HasPrefix(name, formatPrefix):
 			return false, otherFormat(name)
@@ -114,8 +152,11 @@ func (s *Store) claimDisk() {
 			return false
 		})
 		if s.err == nil {
-			s.disk.Set(key, []byte(Format))
+			s.disk.Set(key, []byte(earlierFormat))
 		}
+		s.hasEarlierFormat = true
+	case string(format) == earlierFormat:
+		s.hasEarlierFormat = true
 	case !strings.HasPrefix(string(format), formatPrefix):
 		s.fail(errSecondDesign)
 	case string(format) != Format:

@@ -27,7 +27,7 @@ func listFolder(dir string) (list string) {
 }
 
 func TestFolderOfAnotherFormatIsLeftAlone(t *testing.T) {
-	for label, advice := range map[string]string{"rules-10": "export", "unlabelled": "export", "format-4": "run the program that wrote it"} {
+	for label, advice := range map[string]string{"rules-10": "export", "unlabelled": "export", "format-5": "run the program that wrote it"} {
 		dir := t.TempDir()
 		useFolder(dir)
 		orPanic(os.WriteFile(filepath.Join(dir, label), nil, 0o600))
@@ -52,7 +52,7 @@ func TestNewFolderIsLabelled(t *testing.T) {
 
 func TestRowsOfAnotherFormatAreRefused(t *testing.T) {
 	checker := newTruth().checker
-	for key, row := range map[string]string{"l": "whose disk this is", "x": "format-4"} {
+	for key, row := range map[string]string{"l": "whose disk this is", "x": "format-5"} {
 		d := disk.NewMemory()
 		d.Set([]byte(key), []byte(row))
 		orPanic(disk.CommitAndSync(d))

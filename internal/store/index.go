@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
@@ -17,17 +18,19 @@ import (
 //   - Each stored record has a row by key, marked or not, so no listing passes over a key. A record comes into the trie only with
 //     its version, and its row never expires. No other row expires until it is at or below compacted, where no change is read.
 
-// writeVersion also writes the value, unless that is nil.
-func (c *Copy) writeVersion(n name, row versionRow, value reference.Value, mark uint64) {
+// writeVersion also writes the value, unless that is nil. It returns where it has put them.
+func (c *Copy) writeVersion(n name, row versionRow, value reference.Value, mark uint64) address {
+	a := address{slot: n.slot}
 	if value != nil {
-		c.set(rowValue, n.slot, value)
+		a.value = c.put(rowValue, n.slot, value, disk.Lasting)
 	}
-	c.set(rowVersion, n.slot, row)
+	a.version = c.put(rowVersion, n.slot, row, disk.Lasting)
 	key := c.byRevision(n.Link)
-	if c.store.mayGoBack != nil && c.store.mayGoBack() {
+	if c.store.hasEarlierFormat {
 		key = appendByRevision(key[:0], c.shard, n.Link)
 	}
 	c.index(key, n, mark)
+	return a
 }
 
 // index writes a version's row in each index. That by revision has the given key.
@@ -50,11 +53,11 @@ func (c *Copy) indexed(revision uint64, row []byte) (slot uint64, counts bool) {
 }
 
 // writeFetched stores a version that the copy lacks. Its rows do not count yet.
-func (c *Copy) writeFetched(f fetched) {
+func (c *Copy) writeFetched(f fetched) address {
 	c.lastSlot++
 	c.fetchedClock, c.tracing = max(c.fetchedClock, f.link.Revision), tracing{}
 	c.touch()
-	c.writeVersion(name{f.link, f.key, c.lastSlot}, f.row, f.value, 0)
+	return c.writeVersion(name{f.link, f.key, c.lastSlot}, f.row, f.value, 0)
 }
 
 // writeRun stores a version that the copy has run. If a fill that was given up has brought it already, that one is freed.
@@ -68,7 +71,8 @@ func (c *Copy) writeRun(v *version) {
 		mark = c.tracing.mark
 	}
 	c.store.row = v.appendRow(c.store.row[:0])
-	c.writeVersion(v.name, c.store.row, c.newValues[v.slot], mark)
+	a := c.writeVersion(v.name, c.store.row, c.newValues[v.slot], mark)
+	v.isWritten, v.valueHint, v.rowHint = true, max(v.valueHint, a.value), a.version
 }
 
 // removeVersion needs no hash in the name.

@@ -3,6 +3,8 @@ package store
 import (
 	"unsafe"
 
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -24,7 +26,7 @@ func (s source) Load(ref trie.Ref) (*trie.Node, error) {
 	if n := s.nodeInMemory(ref.Place); n != nil {
 		return n, nil
 	}
-	n := decodeNode(s.get(rowNode, ref.Place), ref.Hash)
+	n := decodeNode(s.getAt(rowNode, ref.Place, disk.Hint(ref.Hint)), ref.Hash)
 	if n == nil {
 		s.damaged("a node of the trie")
 		return nil, s.store.err
@@ -51,29 +53,61 @@ func decodeNode(row []byte, hash wire.Hash) *trie.Node {
 			n.Children[i].Place = r.Uint()
 		}
 	}
+	if len(r.Rest()) > 0 {
+		readHints(r, n)
+	}
 	if r.Done() != nil {
 		return nil
 	}
 	return n
 }
 
-func (c *Copy) writeNode(place uint64, n *trie.Node) {
+func readHints(r *wire.Reader, n *trie.Node) {
+	for i := 0; n.Children != nil && i < trie.Fanout; i++ {
+		if !n.Children[i].IsEmpty() {
+			n.Children[i].Hint = r.Uint()
+		}
+	}
+	for i := range n.Items {
+		if notes := &n.Items[i].Notes; reference.IsRecordKey(n.Items[i].Key) {
+			readNumbers(r, &notes[0], &notes[1], &notes[2])
+		}
+	}
+}
+
+func appendHints(b []byte, n *trie.Node) []byte {
+	for i := 0; n.Children != nil && i < trie.Fanout; i++ {
+		if !n.Children[i].IsEmpty() {
+			b = wire.AppendUint(b, n.Children[i].Hint)
+		}
+	}
+	for i := range n.Items {
+		if reference.IsRecordKey(n.Items[i].Key) {
+			b = appendNumbers(b, n.Items[i].Notes[:]...)
+		}
+	}
+	return b
+}
+
+func (c *Copy) writeNode(place uint64, n *trie.Node, life disk.Life) disk.Hint {
 	row := n.Append(c.store.row[:0])
 	for i := 0; n.Children != nil && i < trie.Fanout; i++ {
 		if !n.Children[i].IsEmpty() {
 			row = wire.AppendUint(row, n.Children[i].Place)
 		}
 	}
+	if !c.store.hasEarlierFormat {
+		row = appendHints(row, n)
+	}
 	c.store.row = row
-	c.set(rowNode, place, row)
-	c.cacheNode(place, n, false)
+	return c.put(rowNode, place, row, life)
 }
 
 // cacheNode prefers branches, each of which serves many keys, and leaves that are dear because the next checkpoint will need them.
 func (c *Copy) cacheNode(place uint64, n *trie.Node, isDear bool) {
 	size, worth := int(unsafe.Sizeof(*n))+cap(n.Items)*int(unsafe.Sizeof(trie.Item{})), uint8(1)
 	for i := range n.Items {
-		size += len(wire.Hash{}) + len(n.Items[i].Value) // the values keep their row in memory
+		size += len(wire.Hash{}) + len(n.Items[i].Value) + int(unsafe.Sizeof(n.Items[i].Notes)) // the values keep their row in memory
 	}
 	if n.Children != nil {
 		size, worth = size+int(unsafe.Sizeof(*n.Children)), 3

@@ -22,7 +22,9 @@ func TestAFillKeepsTheOldLayoutWhileTheFirmsMayGoBack(t *testing.T) {
 	supplier.tidy()
 	for _, mayGoBack := range []bool{true, false} {
 		s := u.newServer()
-		s.store.KeepOldLayoutWhile(func() bool { return mayGoBack })
+		if mayGoBack {
+			s.store.Downgrade()
+		}
 		s.FillTo(supplier.Final())
 		s.fetch(supplier)
 		s.checkCheckpoint(t, s.Final().Checkpoint)

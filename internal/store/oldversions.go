@@ -118,7 +118,7 @@ func (c *Copy) supplyVersions(out *reply, w versionsWant) {
 		}
 		w.from = v.OfShard
 	}
-	c.supplyRecords(out, replaced, hasExpired)
+	c.supplyRecords(out, replaced, make([]address, len(replaced)), hasExpired)
 }
 
 // VersionsTake takes a reply to [Copy.VersionsWant], as [Copy.FillTake] does. The copy itself judges what has

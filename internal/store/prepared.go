@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -102,7 +103,7 @@ func (c *Copy) notePart(change *reference.Change) {
 	c.touch()
 	salt := value.Salt()
 	c.newValues[c.lastSlot] = value
-	c.noteVersion(change, c.lastSlot, salt[:])
+	c.noteVersion(change, c.lastSlot, salt[:], 0)
 }
 
 func (c *Copy) preparedValue(proposal uint64, r *reference.Record) reference.Value {
@@ -118,11 +119,11 @@ func (c *Copy) preparedValue(proposal uint64, r *reference.Record) reference.Val
 }
 
 // valueAt returns the value in a slot, whether or not that has been stored.
-func (c *Copy) valueAt(slot uint64) reference.Value {
+func (c *Copy) valueAt(slot uint64, hint disk.Hint) reference.Value {
 	if value := c.newValues[slot]; value != nil {
 		return value
 	}
-	return c.get(rowValue, slot)
+	return c.getAt(rowValue, slot, hint)
 }
 
 // lacking returns those of some transactions that are not on the disk.

@@ -166,7 +166,7 @@ func (w *walker) take(position string, row reference.Row, slot uint64, value ref
 
 func (w *walker) complete(row *reference.Row, slot uint64, d reference.Detail) {
 	if d >= reference.WithValues && row.Record.Exists() && row.Value == nil {
-		row.Value = w.valueAt(slot)
+		row.Value = w.valueAt(slot, 0)
 		w.checkEffort()
 		w.lacks = w.lacks || row.Value == nil
 	}

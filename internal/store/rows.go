@@ -24,10 +24,11 @@ const (
 	rowHeld       = 'p'
 	rowFill       = 'f'
 	rowGarbage    = 'g'
+	rowRenewal    = 'u'
 )
 
 // rowsOfCopy are the kinds of row that belong to a shard.
-var rowsOfCopy = [...]byte{rowState, rowEntry, rowAside, rowFinal, rowRoot, rowNode, rowValue, rowVersion, rowByRevision, rowByKey, rowHeld, rowFill, rowGarbage}
+var rowsOfCopy = [...]byte{rowState, rowEntry, rowAside, rowFinal, rowRoot, rowNode, rowValue, rowVersion, rowByRevision, rowByKey, rowHeld, rowFill, rowGarbage, rowRenewal}
 
 func numbered(key []byte, n uint64) []byte { return binary.BigEndian.AppendUint64(key, n) }
 

@@ -17,6 +17,7 @@ type search struct {
 	depth int        // of next
 	last  *trie.Node // that it has passed
 	read  []placedNode
+	stale uint64 // the hints among those
 }
 
 type placedNode struct {
@@ -34,14 +35,14 @@ func (s *search) pass(n *trie.Node) {
 	s.last, s.depth = n, s.depth+1
 }
 
-// item returns the value under its key, if it has come to that.
-func (s *search) item() []byte {
+// item returns the item under its key, which is empty unless it has come to one.
+func (s *search) item() *trie.Item {
 	if s.last != nil {
 		if i, found := slices.BinarySearchFunc(s.last.Items, trie.Item{Key: s.to.Prefix}, trie.Compare); found {
-			return s.last.Items[i].Value
+			return &s.last.Items[i]
 		}
 	}
-	return nil
+	return new(trie.Item)
 }
 
 // searchInMemory follows a key under the newest checkpoint, as far as that needs no disk.
@@ -65,15 +66,20 @@ func searchAll(from disk.Reader, searches []*search) {
 			return
 		}
 		var keys []disk.BulkKey
+		var hints []disk.Hint
 		var starts []int // of the runs of searches that need the same node
 		for i, s := range searches {
 			if i == 0 || s.next != searches[i-1].next || s.shard != searches[i-1].shard {
 				keys, starts = append(keys, disk.BulkOf(rowNode, uint32(s.shard), s.next.Place)), append(starts, i)
+				hints = append(hints, disk.Hint(s.next.Hint))
 			}
 		}
 		starts = append(starts, len(searches))
-		err := disk.GetAll(from, keys, func(i int, row []byte) bool {
+		err := disk.GetAllAt(from, keys, hints, func(i int, row []byte) bool {
 			run := searches[starts[i]:starts[i+1]]
+			if hints[i] != disk.Hint(run[0].next.Hint) {
+				run[0].stale++
+			}
 			n := decodeNode(slices.Clone(row), run[0].next.Hash)
 			if n != nil {
 				run[0].read = append(run[0].read, placedNode{run[0].next.Place, n})
@@ -100,6 +106,7 @@ func (c *Copy) loadAll(searches []*search) {
 }
 
 func (c *Copy) cachePath(s *search, isDear bool) {
+	c.staleHints += s.stale
 	for _, p := range s.read {
 		c.cacheNode(p.place, p.node, isDear)
 	}

@@ -23,7 +23,8 @@ type Store struct {
 	checker *charter.Checker
 	err     error
 
-	mayGoBack func() bool // or nil: see [Store.KeepOldLayoutWhile]
+	hasEarlierFormat bool // see [Store.Upgrade]
+	isRenewing       bool
 
 	byShard map[charter.Shard]*Copy
 	copies  []*Copy // in a fixed order, so that a simulation repeats
@@ -31,12 +32,13 @@ type Store struct {
 	changed []*Copy // since the last EndBatch
 	lives   uint64  // the last that was given to a copy
 
-	nodes    *cache.Cache[*trie.Node]
-	entries  *cache.Cache[*entryRow]
-	values   *cache.Cache[cachedValue]
-	currents *cache.Cache[Current]
-	ahead    ahead
-	caughtUp caughtUp
+	nodes     *cache.Cache[*trie.Node]
+	entries   *cache.Cache[*entryRow]
+	values    *cache.Cache[cachedValue]
+	currents  *cache.Cache[Current]
+	sightings *sightings
+	ahead     ahead
+	caughtUp  caughtUp
 
 	hasMissed bool // something that it was to supply
 
@@ -49,6 +51,7 @@ type Store struct {
 // Open returns the Store on a disk. Its caches take about cacheBytes.
 func Open(d disk.Disk, c *charter.Checker, cacheBytes int) (*Store, error) {
 	s := newStore(d, c, cacheBytes)
+	s.sightings = new(sightings)
 	s.claimDisk()
 	s.scan([]byte{rowState}, []byte{rowState + 1}, func(key, row []byte) bool {
 		s.Copy(charter.Shard(binary.BigEndian.Uint32(key[1:]))).load(row)

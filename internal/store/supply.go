@@ -85,7 +85,7 @@ func (c *Copy) supply(out *reply, want []byte) (has bool) {
 		needsNoRoot := w.at == reference.Checkpoint{} && len(w.paths) == 0
 		if t, ok := c.rootAt(w.at.Index); r.Done() == nil && (needsNoRoot || ok && t.checkpoint() == w.at) {
 			c.supplyNodes(out, t.ref, w.paths)
-			c.supplyRecords(out, w.links, make([]bool, len(w.links)))
+			c.supplyRecords(out, w.links, make([]address, len(w.links)), make([]bool, len(w.links)))
 			return true
 		}
 	case wantPrepared:
@@ -117,21 +117,22 @@ func (c *Copy) supplyNodes(out *reply, root trie.Ref, paths []trie.Path) {
 }
 
 // supplyRecords asks the disk for all the rows together, since they lie all over it.
-func (c *Copy) supplyRecords(out *reply, links []reference.Link, withoutValue []bool) {
-	keys := make([]disk.BulkKey, 0, 2*len(links))
+func (c *Copy) supplyRecords(out *reply, links []reference.Link, addresses []address, withoutValue []bool) {
+	keys, hints := make([]disk.BulkKey, 0, 2*len(links)), make([]disk.Hint, 0, 2*len(links))
 	unstored := map[uint64][]byte{}
-	for i, slot := range c.storedSlots(links) {
+	c.findSlots(links, addresses)
+	for i, a := range addresses {
 		if v := c.newVersions[links[i].Hash]; v != nil {
-			slot = v.slot
-			unstored[slot] = v.appendRow(nil)
+			a = v.address()
+			unstored[a.slot] = v.appendRow(nil)
 		}
-		keys = append(keys, disk.BulkOf(rowVersion, uint32(c.shard), slot))
+		keys, hints = append(keys, c.bulk(rowVersion, a.slot)), append(hints, a.version)
 		if withoutValue[i] {
-			slot = 0 // which is never given out
+			continue
 		}
-		keys = append(keys, disk.BulkOf(rowValue, uint32(c.shard), slot))
+		keys, hints = append(keys, c.bulk(rowValue, a.slot)), append(hints, a.value)
 	}
-	c.store.fail(disk.GetAll(c.store.disk, keys, func(i int, row []byte) bool {
+	c.store.fail(disk.GetAllAt(c.store.disk, keys, hints, func(i int, row []byte) bool {
 		k := keys[i]
 		isVersion := k.Kind() == rowVersion
 		if isVersion && row == nil {
@@ -141,7 +142,8 @@ func (c *Copy) supplyRecords(out *reply, links []reference.Link, withoutValue []
 			row = c.newValues[k.Number]
 		}
 		out.add(isVersion, row)
-		return isVersion || !out.isFull()
+		isHalf := isVersion && i+1 < len(keys) && keys[i+1].Kind() == rowValue
+		return isHalf || !out.isFull()
 	}))
 }
 

@@ -76,7 +76,7 @@ func TestOldVersionsThatDoNotHangTogetherFrameNobody(t *testing.T) {
 			p.forgePast(record, map[string]*reference.Record{p.key: record})
 		},
 		"two records have one row, as on an older disk": func(p *plot) {
-			p.honest.store.KeepOldLayoutWhile(func() bool { return true })
+			p.honest.store.Downgrade()
 			p.forgePast(none, map[string]*reference.Record{p.key: p.version(p.key, 30, none, none), p.ghost: p.version(p.ghost, 30, none, none)})
 		},
 		"two records have one place in the index": func(p *plot) {
@@ -112,7 +112,9 @@ func TestACopyThatHasFilledServesOldRevisionsOnceItHasTracedThem(t *testing.T) {
 
 func expectPastServed(t *testing.T, hasOldLayout bool) {
 	p := newPlotUnder(t, charter.FourthRules)
-	p.honest.store.KeepOldLayoutWhile(func() bool { return hasOldLayout })
+	if hasOldLayout {
+		p.honest.store.Downgrade()
+	}
 	first := must(reference.ParseRecord(p.put(p.key, "first")))
 	for range deep {
 		p.put(p.key, "later")

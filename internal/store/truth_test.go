@@ -147,6 +147,7 @@ func (u *truth) newServer() *server { return u.serverOn(disk.NewMemory(), 1<<20)
 
 func (u *truth) serverOn(d disk.Disk, cacheBytes int) *server {
 	s := must(store.Open(d, u.checker, cacheBytes))
+	s.Upgrade()
 	return &server{s.Copy(0), u, d, s, cacheBytes}
 }
 

@@ -1,0 +1,216 @@
+package store
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A copy renews its hints by going once through its stored trie, and writing each node again whose hints are stale or missing. A node keeps its place and its
+// hash, so the copy is sound after any step. This also converts a copy of the earlier format, which has no hints at all.
+//
+// It begins once readers have met so many stale hints that it pays. A row says how far it has got, so it goes on after a restart.
+
+const (
+	// renewedAtOnce bounds the items of one step.
+	renewedAtOnce = 1024
+	// A copy renews after leastStale stale hints, and one more for every itemsPerStale of its items.
+	leastStale, itemsPerStale = 1024, 2
+)
+
+// A Renewal is one step. Its reading is left to another goroutine.
+type Renewal struct {
+	copy        *Copy // which only the owner may touch
+	life, index uint64
+	shadow      *Shadow
+
+	above []placedNode // the branches above the roots, children first
+	roots []trie.Ref
+	items uint64
+	next  *wire.Hash // where the next step begins, or nil
+
+	loaded  []loadedNode
+	changed []bool
+}
+
+func (c *Copy) loadRenewal() {
+	if row := c.store.get(c.prefix(rowRenewal)); len(row) == len(wire.Hash{}) {
+		c.renewFrom = (*wire.Hash)(row)
+	}
+}
+
+// setRenewal says from which key on hints are yet to be renewed. It takes nil for none.
+func (c *Copy) setRenewal(from *wire.Hash) {
+	if c.renewFrom, c.staleHints = from, 0; from == nil {
+		c.store.disk.Delete(c.prefix(rowRenewal))
+	} else {
+		c.store.disk.Set(c.prefix(rowRenewal), from[:])
+	}
+}
+
+func (c *Copy) needsRenewal() bool {
+	isDue := c.renewFrom != nil || c.staleHints >= leastStale+c.stored.ref.Count/itemsPerStale
+	return isDue && c.fill == nil && !c.diverged && !c.stored.ref.IsEmpty()
+}
+
+// Renewing returns how many copies have hints to renew.
+func (s *Store) Renewing() (copies int) {
+	for _, c := range s.copies {
+		if c.needsRenewal() {
+			copies++
+		}
+	}
+	return copies
+}
+
+// BeginRenewal returns the next step, or nil if none is needed or the last has not ended. Call it each 50 ms.
+func (s *Store) BeginRenewal() *Renewal {
+	if s.isRenewing || s.hasEarlierFormat || s.err != nil {
+		return nil
+	}
+	i := slices.IndexFunc(s.copies, (*Copy).needsRenewal)
+	if i < 0 {
+		return nil
+	}
+	c := s.copies[i]
+	if c.renewFrom == nil {
+		c.setRenewal(new(wire.Hash))
+	}
+	r := &Renewal{copy: c, life: c.life, index: c.stored.Index}
+	r.gather(c.stored.ref, trie.Path{}, c.renewFrom)
+	r.shadow, s.isRenewing = c.Shadow(), true
+	return r
+}
+
+// gather adds the small subtrees from a key on, and reports whether there is room for more.
+func (r *Renewal) gather(ref trie.Ref, at trie.Path, from *wire.Hash) bool {
+	if ref.IsEmpty() {
+		return true
+	}
+	if r.items > 0 && r.items+ref.Count > renewedAtOnce {
+		r.next = &at.Prefix
+		return false
+	}
+	if ref.Count <= renewedAtOnce {
+		r.roots, r.items = append(r.roots, ref), r.items+ref.Count
+		return true
+	}
+	n, err := source{r.copy}.Load(ref)
+	if err != nil {
+		return false
+	}
+	first, hasRoom := 0, true
+	if at.Holds(from) {
+		first = trie.Nibble(from, at.Depth)
+	}
+	for i := first; i < trie.Fanout && hasRoom; i++ {
+		hasRoom = r.gather(n.Children[i], at.Child(i), from)
+	}
+	r.above = append(r.above, placedNode{ref.Place, n})
+	return hasRoom
+}
+
+// Read waits for the disk. Call it once, on any goroutine. It passes over whatever is missing, which is recent and so has fresh hints.
+func (r *Renewal) Read() {
+	r.shadow.Use(func(c *Copy) {
+		r.loaded = c.loadSubtrees(r.roots)
+		r.changed = make([]bool, len(r.loaded))
+		r.findRecords(c)
+	})
+}
+
+// findRecords gives the leaves their present addresses.
+func (r *Renewal) findRecords(c *Copy) {
+	var items []*trie.Item
+	var leaves []int
+	var links []reference.Link
+	var addresses []address
+	for i, l := range r.loaded {
+		for j := 0; l.Node != nil && j < len(l.Items); j++ {
+			if link := linkIn(&l.Items[j]); link.Revision != 0 {
+				items, leaves = append(items, &l.Items[j]), append(leaves, i)
+				links, addresses = append(links, link), append(addresses, addressOf(&l.Items[j]))
+			}
+		}
+	}
+	c.findSlots(links, addresses)
+	keys := make([]disk.BulkKey, 0, 2*len(items))
+	for _, a := range addresses {
+		keys = append(keys, c.bulk(rowValue, a.slot), c.bulk(rowVersion, a.slot))
+	}
+	hints, err := disk.Locate(c.store.disk, keys)
+	for i := 0; err == nil && i < len(items); i++ {
+		a := addresses[i]
+		if hints[2*i+1] != 0 {
+			a.value, a.version = hints[2*i], hints[2*i+1]
+		}
+		if a != addressOf(items[i]) {
+			items[i].Notes, r.changed[leaves[i]] = a.notes(), true
+		}
+	}
+}
+
+// EndRenewal writes what a step has found.
+func (s *Store) EndRenewal(r *Renewal) {
+	s.isRenewing = false
+	c := r.copy
+	if mayBeFreed := c.life != r.life || c.oldest > r.index; mayBeFreed || s.err != nil {
+		return
+	}
+	children := make([][]int, len(r.loaded))
+	for i, l := range r.loaded {
+		if l.parent >= 0 {
+			children[l.parent] = append(children[l.parent], i)
+		}
+	}
+	moved := map[uint64]disk.Hint{}
+	for i := range min(len(r.roots), len(r.loaded)) {
+		if r.write(i, children) {
+			moved[r.roots[i].Place] = disk.Hint(r.roots[i].Hint)
+		}
+	}
+	for _, p := range r.above {
+		isChanged := false
+		for i := range p.node.Children {
+			if hint, ok := moved[p.node.Children[i].Place]; ok {
+				p.node.Children[i].Hint, isChanged = uint64(hint), true
+			}
+		}
+		if isChanged {
+			moved[p.place] = c.rewriteNode(p.place, p.node, disk.Brief)
+		}
+	}
+	c.setRenewal(r.next)
+}
+
+// write writes what has changed of a subtree, so that a branch lies beside its leaves. It reports whether the subtree's own hint has changed.
+func (r *Renewal) write(i int, children [][]int) bool {
+	l := &r.loaded[i]
+	if l.Node == nil {
+		return false
+	}
+	for _, child := range children[i] {
+		r.changed[i] = r.write(child, children) || r.changed[i]
+	}
+	if r.changed[i] {
+		life := disk.Lasting
+		if r.items >= renewedAtOnce/4 {
+			life = disk.Settled
+		}
+		l.hint = r.copy.rewriteNode(l.ref.Place, l.Node, life)
+	}
+	old := l.ref.Hint
+	l.ref.Hint = uint64(l.hint)
+	return l.ref.Hint != old
+}
+
+// rewriteNode caches a node only in place of an older form of it.
+func (c *Copy) rewriteNode(place uint64, n *trie.Node, life disk.Life) disk.Hint {
+	if c.store.nodes.Get(c.cacheKey(place)) != nil {
+		c.cacheNode(place, n, false)
+	}
+	return c.writeNode(place, n, life)
+}

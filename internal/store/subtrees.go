@@ -1,0 +1,52 @@
+package store
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/trie"
+)
+
+// A loadedNode is one of some subtrees.
+type loadedNode struct {
+	*trie.Node           // nil if it is missing
+	ref        *trie.Ref // in its parent, or among the roots
+	hint       disk.Hint // where it was found
+	parent     int       // its position in the list, or -1
+}
+
+// loadSubtrees reads whole subtrees, a level at a time, and caches nothing. Parents come before their children.
+func (c *Copy) loadSubtrees(roots []trie.Ref) (list []loadedNode) {
+	for i := range roots {
+		list = append(list, loadedNode{ref: &roots[i], parent: -1})
+	}
+	for done := 0; done < len(list) && c.store.err == nil; {
+		level := len(list)
+		for c.loadLevel(list[done:]); done < level; done++ {
+			for i, n := 0, list[done].Node; n != nil && n.Children != nil && i < trie.Fanout; i++ {
+				if !n.Children[i].IsEmpty() {
+					list = append(list, loadedNode{ref: &n.Children[i], parent: done})
+				}
+			}
+		}
+	}
+	return list
+}
+
+func (c *Copy) loadLevel(level []loadedNode) {
+	var wanted []*loadedNode
+	var keys []disk.BulkKey
+	var hints []disk.Hint
+	for i := range level {
+		l := &level[i]
+		if l.Node, l.hint = c.nodeInMemory(l.ref.Place), disk.Hint(l.ref.Hint); l.Node == nil {
+			wanted, keys, hints = append(wanted, l), append(keys, c.bulk(rowNode, l.ref.Place)), append(hints, l.hint)
+		}
+	}
+	c.store.fail(disk.GetAllAt(c.store.disk, keys, hints, func(i int, row []byte) bool {
+		l := wanted[i]
+		l.Node, l.hint = decodeNode(slices.Clone(row), l.ref.Hash), hints[i]
+		c.store.hasMissed = c.store.hasMissed || l.Node == nil
+		return true
+	}))
+}
