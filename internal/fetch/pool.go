@@ -36,6 +36,9 @@ func NewPool(bytesPerSecond int, firstID uint64) *Pool {
 // HasRoom reports whether another such fetch may begin.
 func (p *Pool) HasRoom(now time.Duration) bool { return p.open < mostOpen && p.paidAt <= now }
 
+// HasRoomToSpare is [Pool.HasRoom] for a shard that has a fetch under way already.
+func (p *Pool) HasRoomToSpare(now time.Duration) bool { return p.HasRoom(now) && p.open < mostOpen/2 }
+
 // IsBusy reports whether the server is catching up or filling in earnest.
 func (p *Pool) IsBusy(now time.Duration) bool { return now < p.busyUntil }
 

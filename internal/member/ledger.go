@@ -199,14 +199,14 @@ func (m *Member) NeededBatches(list []uint64, before uint64) []uint64 {
 	return list
 }
 
-func (m *Member) fetchers() [2 + charter.Seats]*fetch.Fetcher {
+func (m *Member) fetchers() []*fetch.Fetcher {
 	peers := &m.closer.peers
-	return [...]*fetch.Fetcher{m.filler.fetch, m.filler.receipts, peers[0].fetch, peers[1].fetch, peers[2].fetch}
+	return append([]*fetch.Fetcher{m.filler.fetch, m.filler.receipts, peers[0].fetch, peers[1].fetch, peers[2].fetch}, m.filler.portions.fetchers...)
 }
 
 // Supplied takes the answer to a want.
 func (m *Member) Supplied(from charter.ID, s *frame.Supply) {
-	if m.filler.fetch.Keep(from, s) {
+	if m.filler.fetch.Keep(from, s) || m.filler.portions.keep(from, s) {
 		return
 	}
 	for _, f := range m.fetchers() {

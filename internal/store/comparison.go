@@ -7,7 +7,6 @@ import (
 
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/trie"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // A comparison finds where a fill's draft differs from its target. It goes through the trie in order of keys,
@@ -15,6 +14,9 @@ import (
 type comparison struct {
 	subtrees []subtree    // that are still to be compared, in order
 	records  []difference // that wait for their versions and values
+
+	setsAside bool
+	aside     []subtree // see portions.go
 }
 
 // A subtree is a part of the target.
@@ -22,6 +24,8 @@ type subtree struct {
 	path trie.Path
 	ref  trie.Ref
 	node *trie.Node // nil until it has come. That of an empty subtree has no items
+	// isNew says that the draft has nothing there.
+	isNew bool
 }
 
 // A difference is a record of the target, which the draft lacks or has at an older version.
@@ -32,10 +36,6 @@ type difference struct {
 
 // maxRemovals bounds the items that one step removes from the draft. One node of the target may stand for any number.
 const maxRemovals = 4 * maxWanted
-
-func compareWith(root wire.Hash) comparison {
-	return comparison{subtrees: []subtree{{ref: trie.Ref{Hash: root}}}}
-}
 
 func (m *comparison) isOver() bool { return len(m.subtrees) == 0 && len(m.records) == 0 }
 
@@ -81,18 +81,35 @@ func (m *comparison) advance(src trie.Source, draft trie.Ref) (changes []trie.It
 		}
 		done++
 	}
+	if m.setsAside {
+		deeper = slices.DeleteFunc(deeper, m.setAside)
+	}
 	m.subtrees = slices.Replace(m.subtrees, 0, done, deeper...)
 	return changes, err
 }
 
-func appendDifferingChildren(list []subtree, src trie.Source, draft trie.Ref, s subtree) ([]subtree, error) {
-	own, _, _, err := trie.Descend(src, draft, s.path)
+// setAside reports whether it has done so.
+func (m *comparison) setAside(s subtree) bool {
+	isFit := s.isNew && s.node == nil && s.ref.Count <= portionItems
+	if isFit {
+		m.aside = append(m.aside, s)
+	}
+	return isFit
+}
+
+func appendDifferingChildren(list []subtree, src trie.Source, draft trie.Ref, s subtree) (_ []subtree, err error) {
+	var own *trie.Node
+	if !s.isNew {
+		own, _, _, err = trie.Descend(src, draft, s.path)
+	}
 	for i, ref := range s.node.Children {
 		isSame := own == nil && ref.IsEmpty() || own != nil && own.Children != nil && own.Children[i].Hash == ref.Hash
 		if isSame {
 			continue
 		}
 		child := subtree{path: s.path.Child(i), ref: ref}
+		child.isNew = own == nil || own.Children != nil && own.Children[i].IsEmpty() ||
+			own.Children == nil && !slices.ContainsFunc(own.Items, func(item trie.Item) bool { return child.path.Holds(&item.Key) })
 		if ref.IsEmpty() {
 			child.node = new(trie.Node)
 		}
@@ -105,6 +122,9 @@ func appendDifferingChildren(list []subtree, src trie.Source, draft trie.Ref, s 
 // much to remove, it does only some of that, and has not finished.
 func (m *comparison) compareLeaf(changes []trie.Item, src trie.Source, draft trie.Ref, s subtree) (_ []trie.Item, finished bool, err error) {
 	var own [trie.LeafSize][]byte
+	if s.isNew {
+		draft = trie.Ref{}
+	}
 	_, err = trie.Walk(src, draft, s.path.Prefix, func(item *trie.Item) bool {
 		if !s.path.Holds(&item.Key) {
 			return false

@@ -54,7 +54,7 @@ func (c *Copy) getAt(kind byte, number uint64, hint disk.Hint) []byte {
 		return nil
 	}
 	row, now, err := disk.GetAt(c.store.disk, c.bulk(kind, number), hint)
-	if c.store.fail(err); now != hint && (hint != 0 || kind == rowNode) {
+	if c.store.fail(err); now != hint && (hint != 0 || kind == rowNode && number != c.stored.ref.Place) { // a root has none
 		c.staleHints++
 	}
 	return row

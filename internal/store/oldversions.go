@@ -99,20 +99,34 @@ func (c *Copy) HasVersionsThrough(index uint64) bool {
 	return c.ran.Index >= max(index, 1) && !c.diverged && c.VersionsWant() == nil
 }
 
-// The chain alone must leave half of a reply for the rest, or [pieces.verdict] could find an honest one short.
-const _ = uint(fullReply/2 - maxWanted*(reference.MaxVersion+2*reference.SaltSize))
+// A stint is as much of the chain as one reply has. Supplier and taker count it alike.
+type stint struct{ steps, replaced, bytes int }
+
+func (s *stint) add(v *reference.Version, row versionRow) {
+	if s.steps, s.bytes = s.steps+1, s.bytes+len(row); v.OfKey.Revision != 0 {
+		s.replaced++
+	}
+}
+
+// isOver leaves half of a reply for the rest, or [pieces.verdict] could find an honest one short.
+func (s *stint) isOver() bool {
+	const longestStep = reference.MaxVersion + reference.SaltSize
+	return s.steps == maxSteps || s.replaced == maxWanted || s.bytes+longestStep+4*maxSteps > fullReply/2
+}
 
 // supplyVersions first follows the chain, whose rows lie together. What those replaced lies all over the disk.
 func (c *Copy) supplyVersions(out *reply, w versionsWant) {
 	var replaced []reference.Link
 	var hasExpired []bool
-	for steps := 0; steps < maxWanted && w.isOpen(); steps++ {
-		v, row, _ := c.version(w.from)
+	chain := lookBack{Copy: c}
+	for s := new(stint); !s.isOver() && w.isOpen(); {
+		v, row := chain.version(w.from)
 		if v == nil {
 			c.store.hasMissed = true
 			break
 		}
 		out.add(true, row)
+		s.add(v, row)
 		if v.OfKey.Revision != 0 {
 			replaced, hasExpired = append(replaced, v.OfKey), append(hasExpired, v.Revision < w.Values)
 		}
@@ -133,19 +147,20 @@ func (c *Copy) VersionsTake(reply []byte) error {
 		return err
 	}
 	replaced := replacements{copy: c, index: c.stored.Index}
-	steps := 0
-	for ; steps < maxWanted && w.isOpen(); steps++ {
-		v, _ := p.version(w.from)
+	var s stint
+	for !s.isOver() && w.isOpen() {
+		v, row := p.version(w.from)
 		if v == nil || !c.takeReplaced(p, v.OfKey, v.Revision >= w.Values) {
 			break
 		}
+		s.add(v, row)
 		replaced.add(v.OfKey, v.Write.Key, v.Revision)
 		w.from, c.followed = v.OfShard, v.Revision
 		c.noteExpiry(w)
 	}
 	replaced.flush()
 	c.keepGap(w)
-	return cmp.Or(c.store.err, p.verdict(steps == maxWanted || !w.isOpen()))
+	return cmp.Or(c.store.err, p.verdict(s.isOver() || !w.isOpen()))
 }
 
 // takeReplaced stores a version that was replaced, if there was one, and reports whether the reply has it.

@@ -34,7 +34,7 @@ func newMachine(t *testing.T, u *truth) *machine {
 	return m
 }
 
-// getAllCold returns how many hints are stale or missing for a get of each key, after a restart. The root has none.
+// getAllCold returns how many hints are stale or missing for a get of each key, after a restart.
 func (m *machine) getAllCold(t *testing.T, keys int) uint64 {
 	t.Helper()
 	m.commit()

@@ -16,6 +16,7 @@ import (
 // One server asks another for pieces of a shard:
 //
 //	want  = 'F' checkpoint (list of paths) (list of links)    nodes, and versions with their values
+//	      | 'W' checkpoint (list of paths) 0                  whole subtrees, with their versions and values
 //	      | 'V' link above values versions                    a versionGap and a horizon
 //	      | 'P' list of proposals                             unfinished transactions with their values
 //	path  = depth, and the bytes that hold so many nibbles
@@ -26,12 +27,16 @@ import (
 // So a reply that is late, repeated or false can do no harm.
 const (
 	wantRecords  = 'F'
+	wantWhole    = 'W'
 	wantVersions = 'V'
 	wantPrepared = 'P'
 
 	// maxWanted bounds the nodes, and the versions, of one want. So it bounds the time that either side spends.
 	maxWanted = 256
-	maxPieces = 3 * maxWanted
+	// maxSteps bounds the versions of the shard's chain in one reply, which mostly cost no write.
+	maxSteps = 2048
+	// A portion may have a branch for each of its items, and more only if its keys were ground.
+	maxPieces = maxSteps + 2*maxWanted
 	// A reply is full at fullReply bytes, and its last pieces take it no further than maxReply.
 	fullReply = 3 << 20
 	maxReply  = fullReply + reference.MaxBeside
@@ -48,10 +53,17 @@ type recordsWant struct {
 	at    reference.Checkpoint
 	paths []trie.Path
 	links []reference.Link
+
+	isWhole bool // it asks for all that is under the paths
 }
 
 func (w *recordsWant) append(b []byte) []byte {
-	b = wire.AppendList(w.at.Append(append(b, wantRecords)), w.paths, func(p *trie.Path, b []byte) []byte {
+	if w.isWhole {
+		b = append(b, wantWhole)
+	} else {
+		b = append(b, wantRecords)
+	}
+	b = wire.AppendList(w.at.Append(b), w.paths, func(p *trie.Path, b []byte) []byte {
 		return append(wire.AppendCount(b, p.Depth), p.Prefix[:(p.Depth+1)/2]...)
 	})
 	return wire.AppendList(b, w.links, (*reference.Link).Append)
@@ -78,7 +90,15 @@ func (c *Copy) Supply(want []byte) []byte {
 }
 
 func (c *Copy) supply(out *reply, want []byte) (has bool) {
-	switch r := wire.NewReader(want); r.Byte() {
+	r := wire.NewReader(want)
+	switch r.Byte() {
+	case wantWhole:
+		var w recordsWant
+		w.read(r)
+		if t, ok := c.rootAt(w.at.Index); r.Done() == nil && ok && t.checkpoint() == w.at {
+			c.supplyWhole(out, t.ref, w.paths)
+			return true
+		}
 	case wantRecords:
 		var w recordsWant
 		w.read(r)
@@ -167,7 +187,8 @@ type pieces struct {
 }
 
 func readReply(b []byte) (*pieces, error) {
-	p := &pieces{map[wire.Hash][]byte{}, map[wire.Hash][]byte{}, 0}
+	expected := min(len(b)/1024, maxSteps)
+	p := &pieces{make(map[wire.Hash][]byte, expected), make(map[wire.Hash][]byte, expected), 0}
 	r := wire.NewReader(b)
 	if has := r.Bool(); !has && r.Done() == nil {
 		return nil, ErrGone
@@ -191,15 +212,15 @@ func readReply(b []byte) (*pieces, error) {
 // version returns the version that a link names, or nil.
 func (p *pieces) version(l reference.Link) (*reference.Version, versionRow) {
 	row := versionRow(p.versions[l.Hash])
-	v, _ := l.Open(row.encoded())
 	p.used += len(row)
-	return v, row
+	return openHashed(l, row), row
 }
 
 // other returns the node or value that has a hash, or nil.
 func (p *pieces) other(hash wire.Hash) []byte {
-	p.used += len(p.others[hash])
-	return p.others[hash]
+	piece := p.others[hash]
+	p.used += len(piece)
+	return piece
 }
 
 // verdict judges a reply once it has been used. One that left something out must have been about full of
@@ -235,6 +256,8 @@ func (p *pieces) fetch(l reference.Link, withValue bool) (f fetched, ok bool) {
 		}
 	}
 	salt := f.value.Salt() // which, unlike that in the row, has been checked, and is zero for a delete
-	f.row = slices.Concat(salt[:], row.encoded())
+	if !bytes.HasPrefix(row, salt[:]) {
+		f.row = slices.Concat(salt[:], row.encoded())
+	}
 	return f, true
 }
