@@ -95,7 +95,9 @@ func (c *Copy) giveAddresses(n *trie.Node) {
 }
 
 // sightings are the addresses of the records that were last looked up. Those who then ask for a value give only its record.
-type sightings [1 << 12]sighting
+type sightings struct{ byHash *[mostSightings]sighting }
+
+const mostSightings = 1 << 12
 
 type sighting struct {
 	version uint64 // the start of its hash
@@ -104,9 +106,14 @@ type sighting struct {
 }
 
 func (s *sightings) note(version *wire.Hash, slot uint64, value disk.Hint) {
-	if id := binary.LittleEndian.Uint64(version[:]); slot != 0 {
-		s[id%uint64(len(s))] = sighting{id, slot, value}
+	if slot == 0 {
+		return
 	}
+	if s.byHash == nil { // most shadows need none
+		s.byHash = new([mostSightings]sighting)
+	}
+	id := binary.LittleEndian.Uint64(version[:])
+	s.byHash[id%mostSightings] = sighting{id, slot, value}
 }
 
 // noteSighting follows each look-up in the trie that finds an item.
@@ -122,11 +129,22 @@ func (c *Copy) addressOfValue(r *reference.Record) address {
 	if v := c.newVersions[r.History]; v != nil {
 		return v.address()
 	}
-	id, all := binary.LittleEndian.Uint64(r.History[:]), c.store.sightings
-	if s := &all[id%uint64(len(all))]; s.version == id {
-		return address{slot: s.slot, value: s.value}
+	id, all := binary.LittleEndian.Uint64(r.History[:]), c.store.sightings.byHash
+	if all == nil || all[id%mostSightings].version != id {
+		return address{}
 	}
-	return address{}
+	return address{slot: all[id%mostSightings].slot, value: all[id%mostSightings].value}
+}
+
+// readVersion returns the encoding of the version that an item's record names, or nil.
+func (c *Copy) readVersion(item *trie.Item) []byte {
+	link := linkIn(item)
+	if a := addressOf(item); a.slot != 0 {
+		if encoded := versionRow(c.getAt(rowVersion, a.slot, a.version)).encoded(); reference.VersionHash(encoded) == link.Hash {
+			return encoded
+		}
+	}
+	return Bare{c}.Version(link)
 }
 
 // readValue returns a record's value from the disk or a segment, or nil.

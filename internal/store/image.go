@@ -126,7 +126,7 @@ func (c *Copy) Image(at reference.Checkpoint, since uint64, begin func(reference
 }
 
 func (c *Copy) pieceOf(item *trie.Item, since uint64) (Piece, error) {
-	p := Piece{Item: *item}
+	p := Piece{Item: trie.Item{Key: item.Key, Value: item.Value}}
 	if !reference.IsRecordKey(item.Key) {
 		return p, nil
 	}
@@ -134,7 +134,8 @@ func (c *Copy) pieceOf(item *trie.Item, since uint64) (Piece, error) {
 	if err != nil || record.Index <= since {
 		return p, err
 	}
-	if p.Version, p.Value = (Bare{c}).Version(record.Link()), c.Value(&record); p.Version == nil || record.Exists() && p.Value == nil {
+	c.noteSighting(item)
+	if p.Version, p.Value = c.readVersion(item), c.Value(&record); p.Version == nil || record.Exists() && p.Value == nil {
 		return p, errors.Join(ErrNotKept, c.store.err)
 	}
 	return p, nil
@@ -167,30 +168,30 @@ func (f *ImageFill) Take(list []Piece) error {
 		if len(items) > 0 && trie.Compare(items[len(items)-1], p.Item) >= 0 {
 			return errors.New("the items of an image are out of order")
 		}
-		if err := c.takeRecordOf(p); err != nil {
+		at, err := c.takeRecordOf(p)
+		if err != nil {
 			return err
 		}
-		items = append(items, trie.Item{Key: p.Item.Key, Value: slices.Clone(p.Item.Value)})
+		items = append(items, trie.Item{Key: p.Item.Key, Value: slices.Clone(p.Item.Value), Notes: at.notes()})
 	}
 	c.editDraft(items)
 	return c.store.err
 }
 
-func (c *Copy) takeRecordOf(p Piece) error {
+func (c *Copy) takeRecordOf(p Piece) (address, error) {
 	if !reference.IsRecordKey(p.Item.Key) {
-		return nil
+		return address{}, nil
 	}
 	record, err := reference.ParseRecord(p.Item.Value)
 	if err != nil || record.Revision == 0 {
-		return err
+		return address{}, err
 	}
 	v, err := record.Link().Open(p.Version)
 	if err != nil || record.Exists() && !record.Holds(p.Value) || !record.Exists() && len(p.Value) > 0 {
-		return fmt.Errorf("the image has the wrong version or value for revision %d", record.Revision)
+		return address{}, fmt.Errorf("the image has the wrong version or value for revision %d", record.Revision)
 	}
 	salt := p.Value.Salt()
-	c.writeFetched(fetched{record.Link(), v.Write.Key, slices.Concat(salt[:], p.Version), p.Value})
-	return nil
+	return c.writeFetched(fetched{record.Link(), v.Write.Key, slices.Concat(salt[:], p.Version), p.Value}), nil
 }
 
 // End fails unless the pieces were exactly those of the checkpoint.

@@ -36,7 +36,7 @@ type Store struct {
 	entries   *cache.Cache[*entryRow]
 	values    *cache.Cache[cachedValue]
 	currents  *cache.Cache[Current]
-	sightings *sightings
+	sightings sightings
 	ahead     ahead
 	caughtUp  caughtUp
 
@@ -51,7 +51,6 @@ type Store struct {
 // Open returns the Store on a disk. Its caches take about cacheBytes.
 func Open(d disk.Disk, c *charter.Checker, cacheBytes int) (*Store, error) {
 	s := newStore(d, c, cacheBytes)
-	s.sightings = new(sightings)
 	s.claimDisk()
 	s.scan([]byte{rowState}, []byte{rowState + 1}, func(key, row []byte) bool {
 		s.Copy(charter.Shard(binary.BigEndian.Uint32(key[1:]))).load(row)
