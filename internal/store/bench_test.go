@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"encoding/hex"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 	"quayside.example/ledgerwatch/internal/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
+	"quayside.example/ledgerwatch/wire"
 )
 
 var benchRecords = flag.Int("records", 200_000, "the `number` of records in the shard of a benchmark")
@@ -40,9 +42,14 @@ func realServer(b *testing.B, u *truth) *server {
 	return u.serverOn(d, benchCacheBytes)
 }
 
-func newLoad(b *testing.B) *load {
-	l := &load{server: realServer(b, newTruth()), random: rand.New(rand.NewPCG(1, 2)), proof: make([]byte, 2600)}
+func loadOn(s *server) *load {
+	l := &load{server: s, random: rand.New(rand.NewPCG(1, 2)), proof: make([]byte, 2600)}
 	l.zipf = rand.NewZipf(l.random, 1.01, 1, uint64(*benchRecords-1))
+	return l
+}
+
+func newLoad(b *testing.B) *load {
+	l := loadOn(realServer(b, newTruth()))
 	for l.keys < *benchRecords {
 		l.step(128, 100, 0)
 	}
@@ -55,6 +62,12 @@ func (l *load) timed(call func()) {
 	l.spent, l.worst = l.spent+time.Since(start), max(l.worst, time.Since(start))
 }
 
+// scatteredKey has 32 bytes, in no order.
+func scatteredKey(i int) []byte {
+	hash := wire.Sum(wire.AppendCount(nil, i))
+	return hex.AppendEncode(nil, hash[:16])
+}
+
 // entry makes an entry in which so many requests of a hundred are inserts and puts. One signature covers its writes.
 func (l *load) entry(requests, inserts, puts int) *reference.Entry {
 	calls := make([]referencetest.Call, requests)
@@ -65,7 +78,7 @@ func (l *load) entry(requests, inserts, puts int) *reference.Entry {
 			key = l.keys
 			l.keys++
 		}
-		q.Request = reference.Request{Op: reference.Get, Client: l.truth.client.Signer.Member, Key: fmt.Appendf(nil, "%032d", key)}
+		q.Request = reference.Request{Op: reference.Get, Client: l.truth.client.Signer.Member, Key: scatteredKey(key)}
 		if luck < inserts+puts {
 			l.seq++
 			q.Op, q.Seq, q.Done, q.Beside = reference.Put, l.seq, l.seq, fmt.Appendf(nil, "%01040d", l.seq)

@@ -107,12 +107,13 @@ type replacements struct {
 	list  garbage
 }
 
-func (r *replacements) add(old reference.Link, key []byte, byRevision uint64) {
+// add takes 0 for a slot that is not known.
+func (r *replacements) add(old reference.Link, key []byte, slot, byRevision uint64) {
 	if old.Revision == 0 {
 		return
 	}
 	r.list.clock = max(r.list.clock, reference.Time(byRevision))
-	r.list.versions = append(r.list.versions, name{Link: old, key: key})
+	r.list.versions = append(r.list.versions, name{old, key, slot})
 	if len(r.list.versions) == readsAtOnce {
 		r.flush()
 	}

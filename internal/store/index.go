@@ -110,24 +110,28 @@ func (c *Copy) expire(q queue, g *garbage) (cost int) {
 		}
 		return cost + writeCost*len(g.versions)
 	}
-	keys := make([][]byte, len(g.versions))
-	for i, n := range g.versions {
-		if n.Revision > c.fetchedClock {
-			keys[i] = appendByRevision(nil, c.shard, n.Link)
-		} else { // a list has no hashes, and the place may be shared with another key
-			keys[i] = slices.Clone(c.byKey(n.key, n.Revision))
+	var keys [][]byte
+	var sought []*name
+	for i := range g.versions {
+		switch n := &g.versions[i]; {
+		case n.Revision <= c.fetchedClock: // a list has no hashes, and the place may be shared with another key
+			keys, sought = append(keys, slices.Clone(c.byKey(n.key, n.Revision))), append(sought, n)
+		case n.slot == 0:
+			keys, sought = append(keys, appendByRevision(nil, c.shard, n.Link)), append(sought, n)
 		}
-		c.compacted = max(c.compacted, n.Revision)
 	}
 	slots, err := readSlots(c.store.disk, keys)
 	c.store.fail(err)
 	for i, slot := range slots {
-		g.versions[i].slot = slot
-		c.remove(rowValue, slot)
+		sought[i].slot = slot
+	}
+	for _, n := range g.versions {
+		c.remove(rowValue, n.slot)
+		c.compacted = max(c.compacted, n.Revision)
 	}
 	c.compacted = max(c.compacted, uint64(g.clock))
 	c.discard(ofVersions, g)
-	return cost + readCost*len(g.versions)
+	return cost + readCost*len(sought) + writeCost*len(g.versions)
 }
 
 // isStoredRecord reports whether a version is its key's newest at the stored checkpoint. A fill may have listed it as replaced, by a ledger that was then given up.

@@ -111,6 +111,9 @@ func (c *Copy) cacheNode(place uint64, n *trie.Node, isDear bool) {
 	}
 	if n.Children != nil {
 		size, worth = size+int(unsafe.Sizeof(*n.Children)), 3
+		if n.Count > trie.Fanout*trie.LeafSize { // it has branches below it, which would otherwise crowd it out
+			worth = 24
+		}
 	} else if isDear {
 		worth = 2
 	}

@@ -154,7 +154,7 @@ func (c *Copy) VersionsTake(reply []byte) error {
 			break
 		}
 		s.add(v, row)
-		replaced.add(v.OfKey, v.Write.Key, v.Revision)
+		replaced.add(v.OfKey, v.Write.Key, 0, v.Revision)
 		w.from, c.followed = v.OfShard, v.Revision
 		c.noteExpiry(w)
 	}

@@ -96,7 +96,7 @@ func (s *OrphanSearch) Take(reply []byte) (hasAny bool, _ error) {
 			s.lacking = append(s.lacking, o)
 		} else if hasAny = true; c.verifiedSlot(o.link) == 0 {
 			c.writeFetched(f)
-			replaced.add(o.link, f.key, o.by)
+			replaced.add(o.link, f.key, 0, o.by)
 			s.note(f.row)
 		}
 	}
