@@ -1,6 +1,10 @@
 package transport
 
-import "slices"
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+)
 
 // A Burst is frames that one goroutine sends together. Waking a connection's writer
 // costs about as much as the write, so the sender writes them itself where it can
@@ -12,9 +16,10 @@ type Burst struct {
 
 // A part is a burst's frames for one connection.
 type part struct {
-	queue  *queue
-	frames []outgoing
-	bytes  int
+	queue    *queue
+	frames   []outgoing
+	bytes    int
+	toClient bool
 }
 
 // maxDirect bytes of frames fit a socket's buffer, with TLS's additions.
@@ -35,14 +40,25 @@ func (t *Transport) Add(b *Burst, to Peer, lane Lane, frame []byte, tally Tally)
 		b.index[q], b.parts = i, slices.Grow(b.parts, 1)[:i+1] // with the list of an earlier burst
 	}
 	s := &b.parts[i]
+	s.toClient = t.charter().Is(to.Member, charter.Client)
 	s.queue, s.frames, s.bytes = q, append(s.frames, outgoing{frame, tally}), s.bytes+len(frame)+frameOverhead
 	return true
 }
 
-// Flush sends the burst. It never waits for a peer.
+// Flush sends the burst. It never waits for a peer. Clients come last, since what goes to a server has further hops to make.
 func (b *Burst) Flush() {
+	b.write(false)
+	b.write(true)
+	clear(b.index)
+	b.parts = b.parts[:0]
+}
+
+func (b *Burst) write(toClients bool) {
 	for i := range b.parts {
 		s := &b.parts[i]
+		if s.queue == nil || s.toClient != toClients {
+			continue
+		}
 		if s.bytes > maxDirect || !s.queue.writeNow(s.frames) {
 			for _, out := range s.frames {
 				s.queue.push(slices.Clone(out.frame), out.tally)
@@ -51,8 +67,6 @@ func (b *Burst) Flush() {
 		clear(s.frames)
 		*s = part{frames: s.frames[:0]}
 	}
-	clear(b.index)
-	b.parts = b.parts[:0]
 }
 
 // writeTo sets the connection that bursts are written to.
