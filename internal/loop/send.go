@@ -8,13 +8,8 @@ import (
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
-// Send encodes and sends a frame, from any goroutine. An urgent one does not wait for another thread to write it:
-// whatever delays a poll for the time widens this process's interval, and its followers then wait for their own to catch up.
+// Send encodes and sends a frame, from any goroutine.
 func (l *Loop) Send(to transport.Peer, f frame.Frame) {
-	if frame.Lane(f) == transport.Urgent {
-		l.encode([]frame.Outgoing{{To: to, Frame: f}}).send()
-		return
-	}
 	b, tally := frame.Encode(f)
 	l.net.Send(to, frame.Lane(f), b, tally)
 }
