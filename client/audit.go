@@ -121,6 +121,9 @@ func (c *Client) openReceipt(item evidence.Item) (finals []*epoch.Final, read *r
 	switch p := item.(type) {
 	case *evidence.TxnReceipt:
 		_, finals, err = p.Open(c.loop.Checker)
+	case *evidence.PartialReceipt:
+		finals = make([]*epoch.Final, 1)
+		finals[0], _, err = p.Open(c.loop.Checker)
 	case *evidence.Snapshot:
 		finals, err = p.Open(c.loop.Checker)
 	case *evidence.Receipt:

@@ -85,6 +85,7 @@ func (*ShortBase) tag() byte       { return 'B' }
 func (*LateVouch) tag() byte       { return 'V' }
 func (*Retreat) tag() byte         { return 'T' }
 func (*TxnReceipt) tag() byte      { return 'X' }
+func (*PartialReceipt) tag() byte  { return 'E' }
 func (*Snapshot) tag() byte        { return 'S' }
 func (*History) tag() byte         { return 'H' }
 func (*ArchivedHistory) tag() byte { return 'Y' }
@@ -144,6 +145,7 @@ var itemTypes = []func() Item{
 	func() Item { return new(Receipt) },
 	func() Item { return new(TxnReceipt) },
 	func() Item { return &Receipt{Direct: true} },
+	func() Item { return new(PartialReceipt) },
 	func() Item { return new(Snapshot) },
 	func() Item { return new(History) },
 	func() Item { return new(ArchivedHistory) },

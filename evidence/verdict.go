@@ -63,6 +63,8 @@ func Judge(c *charter.Charter, file []byte, more ...[]byte) (*Verdict, error) {
 		return j.receipt(item)
 	case *TxnReceipt:
 		return j.txnReceipt(item)
+	case *PartialReceipt:
+		return j.partialReceipt(item)
 	case *Snapshot:
 		return j.snapshot(item)
 	case *History:

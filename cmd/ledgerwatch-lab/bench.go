@@ -139,6 +139,7 @@ lags under 10 s. It prints each run, and then the best one again.`,
 	f.IntVar(&load.Watchers, "watchers", 0, "clients that follow every key meanwhile")
 	f.IntVar(&load.Pages, "pages", 0, "pages of 1,000 keys to list afterwards, across all shards and within a tag")
 	f.IntVar(&load.Accounts, "payments", 0, "make each operation a payment among so many `ACCOUNTS`, and check every balance afterwards")
+	f.IntVar(&load.Batch, "batch", 0, "with --payments: send so many of one payer's at a time; rates and costs still count payments")
 	// A stall shows that a stopped shard freezes no account. Off by default, as it fails the payments that name that shard. It gains
 	// no speed (journal/coordinator.md).
 	f.BoolVar(&load.Stall, "stall", false, "with --payments: at --fault-at, pause two servers of a shard that holds no account")

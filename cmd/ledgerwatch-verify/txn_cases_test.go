@@ -63,9 +63,21 @@ func (s *suite) decidedTransactions() {
 	add("most-votes", "genuine: it was committed", t, append(slices.Repeat(votes{own}, reference.MaxTxnKeys), decision)...)
 	add("votes-alone", "invalid: do not decide", t, own, other)
 	add("other-body", "invalid: another transaction", pay(30), decision)
+	part := func(name, want string, e reference.Excerpt, v evidence.TxnVote, values ...[]byte) {
+		s.add("partial-"+name, want, &evidence.PartialReceipt{Excerpt: e, Commit: v.Receipt, Values: values})
+	}
+	part("credit", "genuine: add 30", t.Excerpt(1), decision)
+	part("undecided", "invalid: have taken effect", t.Excerpt(1), own)
+	part("other-transaction", "invalid: have taken effect", pay(30).Excerpt(1), decision)
+	part("stray-value", "invalid: not that of any put", t.Excerpt(1), decision, []byte("a salt, and then data"))
+	raised := t.Excerpt(1)
+	raised.Actions[0].By++
+	part("amount-changed", "invalid: not signed", raised, decision)
 
 	t = pay(500)
-	add("short", "genuine: was refused (short)", t, vote(u.Commit(t)))
+	short := vote(u.Commit(t))
+	add("short", "genuine: was refused (short)", t, short)
+	part("short", "invalid: have taken effect", t.Excerpt(1), short)
 
 	t = pay(1)
 	own, other = vote(u.Prepare(t, 1)), vote(u.Prepare(t, 0))

@@ -52,7 +52,7 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	root := &cobra.Command{Use: "ledgerwatch", Long: about, Version: program.This().String()}
 	cli.AddGroup(root, "Found a union:", keygenCommand(), charterCommand())
 	cli.AddGroup(root, "Run a firm's part:", serveCommand(), councilCommand(), gatewayCommand())
-	cli.AddGroup(root, "Use records:", getCommand(), putCommand(), deleteCommand(), txnCommand(), consentCommand(), historyCommand(), receiptsCommand())
+	cli.AddGroup(root, "Use records:", getCommand(), putCommand(), deleteCommand(), txnCommand(), consentCommand(), payCommand(), historyCommand(), receiptsCommand())
 	cli.AddGroup(root, "Read and move many records:", snapshotCommand(), listKeysCommand(), watchCommand(), exportCommand(), importCommand(), revertCommand())
 	cli.AddGroup(root, "Hold servers to account:", statusCommand(), archiveCommand(), evidenceCommand(), auditCommand(), traceCommand())
 	cli.AddGroup(root, "Survive a disaster:", backupCommand(), salvageCommand(), discardCommand(), adoptCommand(), missingCommand(), tornCommand())

@@ -69,8 +69,9 @@ func (g *Gateway) routes() map[string]route {
 		"POST /v1/shards/{shard}/page": g.failingOver(g.servePage),
 		"POST " + LoadPath:             g.serveLoad,
 
-		"POST " + TxnPath:     g.serveTxn,
-		"POST " + ConsentPath: g.serveConsent,
+		"POST " + TxnPath:       g.serveTxn,
+		"POST " + TransfersPath: g.serveTransfers,
+		"POST " + ConsentPath:   g.serveConsent,
 
 		"GET /v1/evidence":              func(w http.ResponseWriter, _ *http.Request) *Problem { return sendJSON(w, g.clerk.listed(false)) },
 		"GET /v1/cleared":               func(w http.ResponseWriter, _ *http.Request) *Problem { return sendJSON(w, g.clerk.listed(true)) },
@@ -140,7 +141,7 @@ func (g *Gateway) httpHandler() http.Handler {
 func isRead(r *http.Request) bool { return r.Method == http.MethodGet || r.Method == http.MethodHead }
 
 func unrouted(w http.ResponseWriter, r *http.Request) *Problem {
-	if r.URL.Path == TxnPath || r.URL.Path == ConsentPath || r.URL.Path == SnapshotPath {
+	if r.URL.Path == TxnPath || r.URL.Path == ConsentPath || r.URL.Path == TransfersPath || r.URL.Path == SnapshotPath {
 		w.Header().Set("Allow", "POST")
 		return errReadOnly
 	}

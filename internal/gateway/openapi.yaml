@@ -189,6 +189,62 @@ paths:
         "422": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
+  /v1/transfers:
+    post:
+      operationId: transfers
+      tags: [records]
+      summary: Make a batch of payments. Each has an outcome of its own, and is made only while its record is absent.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [transfers]
+              properties:
+                transfers:
+                  type: array
+                  minItems: 1
+                  maxItems: 1024
+                  items:
+                    type: object
+                    required: [record, from, to, amount]
+                    properties:
+                      record: {type: string, description: "The key that names the payment. It gets the payer, payee, amount and memo as JSON."}
+                      from: {type: string}
+                      to: {type: string}
+                      amount: {$ref: "#/components/schemas/Decimal"}
+                      floor: {$ref: "#/components/schemas/Decimal"}
+                      memo: {type: string, maxLength: 4096}
+              example: {transfers: [{record: "pay/f2/{7}17", from: acct/f2/cash, to: acct/f3/cash, amount: "100"}]}
+      responses:
+        "200":
+          description: A result for each transfer, in order. Any of them may have failed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items:
+                      type: object
+                      required: [record, outcome]
+                      properties:
+                        record: {type: string}
+                        outcome: {type: string, enum: [ok, conflict, short, invalid, denied, refused, unknown]}
+                        error: {type: string}
+                        revision: {$ref: "#/components/schemas/Decimal"}
+                        repeated: {type: boolean, description: It had been paid already.}
+                        receipt: {type: string, format: byte, description: An evidence file that shows no other payment.}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "411": {$ref: "#/components/responses/Invalid"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "415": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
   /v1/consent:
     post:
       operationId: consent

@@ -107,6 +107,7 @@ func manyKeyRows() []row {
 		{gateway.Refused, "range", 503, "GET /v1/range?prefix=k", "", codes.Unavailable, list("k", 0)},
 		{gateway.Compacted, "range", 410, "GET /v1/range?prefix=k&revision=5", "", codes.OutOfRange, list("k", 5)},
 
+		{gateway.Invalid, "", 400, "POST " + gateway.TransfersPath, "?", 0, nil},
 		{gateway.OK, "", 200, "POST " + gateway.ConsentPath, puts("k"), 0, nil},
 		{gateway.Invalid, "", 400, "POST " + gateway.ConsentPath, "?", 0, nil},
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"quayside.example/ledgerwatch/internal/batching"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -54,6 +55,8 @@ type Config struct {
 	// Accounts, if set, makes each operation a payment between two of so many accounts, drawn evenly, in place of
 	// the Mix on Keys. A payment is one transaction: a debit with a floor, a credit, and a record of ValueSize that must be new.
 	Accounts int
+	// Batch, if set, sends so many payments of one payer at a time, as transfers. Rates and costs still count payments.
+	Batch int
 	// Stall has two servers of a shard that holds no account paused from FaultAt to the end, which stops every shard that they share.
 	Stall bool
 	// Victim, if set, is a server, a councillor, or a firm with both, on this host. At FaultAt it suffers the
@@ -97,6 +100,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("cannot run %d operations a second for %v: choose a rate and a duration that make from 1 to %d operations", c.totalRate(), c.Duration, maxOperations/2)
 	case c.Keys < 1 || c.Keys >= maxOperations/2 || c.Timeout < 0:
 		return errors.New("the number of keys or the time-out is out of range: make it positive, or leave it out")
+	case c.Batch != 0 && (c.Batch < 0 || c.Batch > batching.MaxTransfers || c.Accounts == 0 || c.Stall):
+		return fmt.Errorf("--batch takes a number from 1 to %d, and goes with --payments but not --stall", batching.MaxTransfers)
 	case c.Accounts == 1:
 		return errors.New("a payment needs two accounts: give more")
 	case c.Accounts > 0 && (c.Mix != PeakMix || c.HotRate+c.Watchers+c.Pages > 0 || c.Victim+c.KeysFile != ""):

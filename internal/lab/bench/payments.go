@@ -39,32 +39,37 @@ type books struct {
 	moved table[atomic.Int64] // by account: the sum of the payments that were made
 
 	mu       sync.Mutex
-	doubtful []uint64          // the records of payments whose outcome is unknown
-	sample   map[uint64]uint64 // the revisions of some that were made, by record
+	doubtful []uint64            // the records of payments whose outcome is unknown
+	sample   map[uint64]uint64   // the revisions of some that were made, by record
+	filling  map[uint64]*filling // by batch
 }
 
 func newBooks(l *Load) *books {
-	return &books{Load: l, moved: newTable[atomic.Int64](l.Accounts), sample: map[uint64]uint64{}}
+	return &books{Load: l, moved: newTable[atomic.Int64](l.Accounts), sample: map[uint64]uint64{}, filling: map[uint64]*filling{}}
 }
 
 // payment derives a payment from the number of its record.
 func (b *books) payment(record uint64) payment {
 	n, accounts := noise(b.checker.mask(record)), uint64(b.Accounts)
 	from := n.next() % accounts
+	if b.Batch > 0 {
+		shared := noise(b.checker.mask(b.batchOf(record)))
+		from = shared.next() % accounts
+	}
 	return payment{from: from, to: (from + 1 + n.next()%(accounts-1)) % accounts, record: record, amount: 1 + int64(n.next()%largestAmount)}
 }
 
 // once returns a transaction that acts unless a record exists, and otherwise reads it.
 func (b *books) once(record uint64, actions ...client.Action) client.Txn {
-	key := b.checker.key(record)
+	key := b.key(record)
 	return client.Txn{If: []client.Compare{client.Absent(key)}, Then: actions, Else: []client.Action{{Kind: client.Get, Key: key}}}
 }
 
 func (b *books) txn(p payment) client.Txn {
 	return b.once(p.record,
-		client.Action{Kind: client.Add, Key: b.checker.key(p.from), By: -p.amount},
-		client.Action{Kind: client.Add, Key: b.checker.key(p.to), By: p.amount, Floor: client.NoFloor},
-		client.Action{Kind: client.Put, Key: b.checker.key(p.record), Value: b.checker.value(nil, p.record, 0)})
+		client.Action{Kind: client.Add, Key: b.key(p.from), By: -p.amount},
+		client.Action{Kind: client.Add, Key: b.key(p.to), By: p.amount, Floor: client.NoFloor},
+		client.Action{Kind: client.Put, Key: b.key(p.record), Value: b.recordOf(p)})
 }
 
 // transact is [driver.send] for a transaction.
@@ -73,19 +78,20 @@ func (d *driver) transact(txn client.Txn, then func(*client.TxnResult, error)) {
 }
 
 func (b *books) open(d *driver, account uint64, then func(*client.Result, error)) {
-	op := client.Op{Kind: client.Put, Key: b.checker.key(account), Value: strconv.AppendInt(nil, openingBalance, 10)}
+	op := client.Op{Kind: client.Put, Key: b.key(account), Value: strconv.AppendInt(nil, openingBalance, 10)}
 	d.door.Start(op, d.Timeout, tracked(d, then))
 }
 
 func (b *books) pay(d *driver, record uint64, then func(*client.Result, error)) {
 	p := b.payment(record)
+	if b.Batch > 0 {
+		b.payInBatch(d, p, then)
+		return
+	}
 	d.transact(b.txn(p), func(r *client.TxnResult, err error) {
 		switch {
-		case errors.Is(err, client.ErrUnknown):
-			b.mu.Lock()
-			b.doubtful = append(b.doubtful, record)
-			b.mu.Unlock()
 		case err != nil:
+			b.noteFailure(p, err)
 		case r.Branch != client.Then:
 			b.checker.report("payment %d is new and has funds, but took the branch %v", record, r.Branch)
 		default:
@@ -93,6 +99,14 @@ func (b *books) pay(d *driver, record uint64, then func(*client.Result, error)) 
 		}
 		then(new(client.Result), err)
 	})
+}
+
+func (b *books) noteFailure(p payment, err error) {
+	if errors.Is(err, client.ErrUnknown) {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.doubtful = append(b.doubtful, p.record)
+	}
 }
 
 func (b *books) enter(p payment, revision uint64) {
@@ -157,7 +171,7 @@ func (b *books) perform(ctx context.Context, checks []check) error {
 
 // void cancels a payment in doubt by creating its record empty, or else learns that it was made.
 func (b *books) void(d *driver, record uint64, answered func(error) bool) {
-	d.transact(b.once(record, client.Action{Kind: client.Put, Key: b.checker.key(record)}), func(r *client.TxnResult, err error) {
+	d.transact(b.once(record, client.Action{Kind: client.Put, Key: b.key(record)}), func(r *client.TxnResult, err error) {
 		if answered(err) && r.Branch == client.Else {
 			b.enter(b.payment(record), r.Effects[0].Revision)
 		}
@@ -170,14 +184,14 @@ func (b *books) repeat(d *driver, record, revision uint64, answered func(error) 
 		case !answered(err):
 		case r.Branch != client.Else:
 			b.checker.report("payment %d was made at revision %d, and its repeat took the branch %v", record, revision, r.Branch)
-		case r.Effects[0].Revision != revision || !bytes.Equal(r.Effects[0].Value, b.checker.value(d.scratch, record, 0)):
+		case r.Effects[0].Revision != revision || !bytes.Equal(r.Effects[0].Value, b.recordOf(b.payment(record))):
 			b.checker.report("payment %d was made at revision %d, and has another record", record, revision)
 		}
 	})
 }
 
 func (b *books) compare(d *driver, account uint64, answered func(error) bool) {
-	d.door.Start(client.Op{Kind: client.Get, Key: b.checker.key(account)}, d.Timeout, tracked(d, func(r *client.Result, err error) {
+	d.door.Start(client.Op{Kind: client.Get, Key: b.key(account)}, d.Timeout, tracked(d, func(r *client.Result, err error) {
 		if want := strconv.FormatInt(openingBalance+b.moved.at(account).Load(), 10); answered(err) && string(r.Value) != want {
 			b.checker.report("account %d holds %q, and its payments make %s", account, r.Value, want)
 		}
