@@ -133,6 +133,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [one-way-to-wait.md](one-way-to-wait.md): how transactions queue for locks and give way, and why the first rule thrashed.
 - [adds-wait-in-runs.md](adds-wait-in-runs.md): how an account takes payments while another's shard is stopped.
 - [rights-for-each-caller.md](rights-for-each-caller.md): where a gateway checks its policy, and why its access log drops no line.
+- [batches-of-payments.md](batches-of-payments.md): many payments in one transaction, each with its own outcome and receipt.
 - [the-deciding-shard.md](the-deciding-shard.md): why one named shard decides each transaction, and why the others still keep its outcome.
 - [faster-payments.md](faster-payments.md): the roofline of a payment, three rounds or four, and why its p99 is still missed.
 
