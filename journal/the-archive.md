@@ -1,0 +1,62 @@
+# The archive
+
+> **Current.**
+
+## The problem
+
+Evidence about a record that went wrong is the reason for this store. Yet at 63a61d31 a replaced value was gone after an hour, and its writer after 30 days.
+A backup was always whole, which is 30 TB a night at the customer's size, and a restore lost all since the last one. Nor could a bad batch of writes be undone but by hand.
+
+The aims: no call waits, the peak pays under 5%, three lost disks cost at most three seconds, and a key's history comes within a second from ten million writes, in a file that shows no other record.
+
+## How to prove a version
+
+This was the hard part. A version is a leaf under its own entry's results, but a follower sees a receipt only now and then. These were argued, and only the last was built.
+
+| Way | Why not |
+|---|---|
+| Store each entry's receipt | Only the leader has them all, so two of three archives could prove little. At the peak an entry has about one write, so it would add half to the size (arithmetic) |
+| The trie's path under a checkpoint | It shows up to fifteen neighbours' records, and needs every checkpoint's nodes |
+| The links along the shard's versions | Only a whole version opens its link, so that shows the later records |
+| The ledger's hashes up to a receipt | That proves that a request was ordered, and not that it applied |
+| The archiving server signs its versions | One firm's word is worth nothing against another |
+| **A running hash of all versions, in each outcome's summary** | It changes rules 5, and costs one SHA-256 of 65 bytes for each version |
+
+With the running hash, one receipt a second proves all of a shard's versions, from any one archive. `verify` and `export` then need no replay either. A history of three versions took 2,082 bytes.
+The header had no room for it (246 of 256 bytes at worst), so it is an item of its own.
+
+A receipt proves only the versions after the hash with which a section begins. So a forger could begin late, and leave the first ones out. Readers compare that hash with where the section before has ended.
+
+## How entries get there
+
+| Way | Why |
+|---|---|
+| Read them back from the disk each second | Not chosen. It decodes and hashes all again, and the versions are not on the disk until their checkpoint is |
+| **Encode each as it is run, and replay from the disk only what was dropped** | The usual path is one copy while the entry is in the processor's cache |
+
+The second path is needed anyway. A server can store a checkpoint and crash before its next file, and then never runs those entries again. After a power cut all three archives would have the same hole.
+The replay has a goroutine and a view of the disk of its own, and rests half the time. New sections are written meanwhile, out of order, so that a long catch-up or a large checkpoint holds back nothing.
+
+After any failure the writer forgets all that it knew, and reads its positions from the directory again. So a full disk, a lost mount, a deleted archive and a restart are one case.
+
+A receipt is twenty times an idle shard's entry, so sections with no write wait for up to a minute. In between, each file has 15 bytes for each shard that say how far it is settled.
+
+FIGURES
+
+## What went wrong
+
+- The machine first read the running hash as a segment began. A store opens the new root only after the entry has ended, so it read the old one. The tests of invented states found that at once.
+- A checkpoint's own summary had the running hash of the next, empty segment. Every test of the rules passed, since all members agreed. `verify` on a real union called every archive forged.
+- A checkpoint could overtake the newest sections, which were then dropped as repeats. Two of eight gaps in a run with faults were of that kind.
+
+## Undoing writes
+
+`revert` lists the prefix twice and writes the difference, each key on the condition of the revision that was shown. One transaction cannot do, as that has at most 128 keys.
+It shows the changes unless told to apply them, and `--as-of` ties the two runs together with no file of a plan. Each write has an idempotency key, so a run can be repeated, and a late copy of a create undoes no delete.
+
+An export that its reader could see only part of would have the rest deleted. A signed export says what its reader saw. For JSON lines, a record that is older than the file and not in it is left alone.
+
+## Not built: retiring a prefix
+
+The trie is ordered by the hashes of keys, and a record does not hold its key. So the rules cannot find a prefix's records: the leader would have to name them in entries.
+A record would then vanish with no version, which the store now takes for the sign of an invented state. Claims, fills, quotas and both chains of versions rely on that too. It needs a model first.
