@@ -41,7 +41,32 @@ After any failure the writer forgets all that it knew, and reads its positions f
 
 A receipt is twenty times an idle shard's entry, so sections with no write wait for up to a minute. In between, each file has 15 bytes for each shard that say how far it is settled.
 
-FIGURES
+An idle shard has an entry only once a minute, so no later revision could be exported until then. A leader with an archive therefore asks for a watermark every two or three seconds. What that costs an idle union was not measured.
+
+## Figures
+
+All are from six cores of a machine that was busy with other work. **The cost has not been measured at the full peak.**
+
+The peak's mix ran on 4 servers and 330 shards, at 24,000 calls a second for 14 s. So each server had its 250 seats, and three quarters of its calls at the peak on 24. No call failed.
+
+| In turns | Without: µs a call, p99 of reads and writes in ms | With |
+|---|---|---|
+| 1 | 93.1, 44, 63 | 96.6, 46, 71 |
+| 2 | 86.4, 76, 146 | 97.0, 60, 104 |
+| 3 | 93.2, 44, 57 | 97.9, 93, 145 |
+
+That is 4.1% by the medians, and 12% in the worst pair. The p99s are too noisy to say anything. A profile at a lower rate gave the archive's own functions 2% of a server's time.
+
+| What | Result |
+|---|---|
+| A write of 32 bytes, in each archive | 860 bytes. The version repeats the signed request |
+| `verify` of four archives with 828,000 versions in all | 3.3 s |
+| `history` of a key with ten versions, from four archives of ten million versions each | 0.08 to 0.11 s, and 0.33 s with no indexes |
+
+Those ten million were one real volume of 200,000, hard-linked fifty times, and all in the page cache. A lookup reads one bucket of each volume and only the files that have the key, so real ones should differ little. A cold disk, or a key with many thousands of versions, was not tried.
+
+Under puts and payments, one server was killed, one lost its disk, one its archive's directory for longer than the retention, and one had its archive deleted. No call failed, and the gaps were reported.
+The export from all eight archives had the same 20,152 keys and values as the running union's at that revision.
 
 ## What went wrong
 

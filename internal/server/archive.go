@@ -18,7 +18,12 @@ func (n *Node) openArchive() {
 	if n.setup.Archive == nil {
 		return
 	}
-	settled := func(s charter.Shard) uint64 { return n.store.Copy(s).Settled() }
+	settled := func(s charter.Shard) uint64 {
+		if m := n.shards.find(s); m != nil {
+			return m.KeepSettled()
+		}
+		return 0
+	}
 	n.archive = n.setup.Archive.Feed(n.store, settled, func() { n.setup.Disk.View().Close() })
 	n.shared.Ran = n.archive.Ran
 }

@@ -53,6 +53,10 @@ func (a *arsenal) dossier() (frames []frame.Frame) {
 		&evidence.SealFork{First: a.head(0), Second: a.head(0)}, &evidence.Retreat{Earlier: *a.Sign(far), Later: *near}, &evidence.Loss{Vouch: *near},
 		a.receipt, &unbound, direct.Signed(), &evidence.History{Versions: slices.Repeat([]*reference.Version{version}, evidence.MaxPage)},
 		&evidence.PartialReceipt{Excerpt: txn.Excerpt(make([]int, reference.MaxTxnKeys)...), Commit: reference.Receipt{Proof: a.noise(1 << 16)}},
+		&evidence.ArchivedHistory{
+			Final: epoch.Final{Epoch: a.receipt.Epoch, Vouches: *a.receipt.Vouches}, Key: a.key, Newest: version.Link(), Later: make([]wire.Hash, evidence.MaxLater),
+			Page: evidence.History{Versions: slices.Repeat([]*reference.Version{version}, evidence.MaxPage)},
+		},
 		&evidence.TxnReceipt{Txn: txn, Votes: slices.Repeat([]evidence.TxnVote{{Receipt: reference.Receipt{Proof: a.noise(1 << 16)}}}, reference.MaxTxnKeys)},
 	} {
 		switch file := evidence.File(a.Charter, item); item.Kind() {
