@@ -168,7 +168,7 @@ func (r *Reading) read(lookups []lookup) {
 	}
 	_ = disk.GetAllAt(r.view, rows, hints, func(i int, value []byte) bool {
 		if hints[i] != wanting[i].at.value {
-			wanting[i].stale++
+			wanting[i].stale.records++
 		}
 		if wanting[i].record.Holds(value) {
 			wanting[i].value = slices.Clone(value)

@@ -35,7 +35,7 @@
 //	'p' proposal                  an unfinished transaction, and then its values (prepared.go)
 //	'f'                           the fill that is under way: final ref (first place)
 //	'g' queue at serial           a list of garbage
-//	'u'                           the key in the trie from which hints are being renewed (renewal.go)
+//	'u'                           how far hints have been renewed (renewal.go)
 //
 // where ref = hash[32] count place. A place, like a slot, is given out once.
 package store

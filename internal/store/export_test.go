@@ -1,5 +1,10 @@
 package store
 
+import (
+	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/trie"
+)
+
 // Downgrade has a store write what the programs of rules 4 did.
 func (s *Store) Downgrade() {
 	s.hasEarlierFormat = true
@@ -7,4 +12,16 @@ func (s *Store) Downgrade() {
 }
 
 // StaleHints returns how often a read has lacked a hint, or had a wrong one.
-func (c *Copy) StaleHints() uint64 { return c.staleHints }
+func (c *Copy) StaleHints() uint64 { return c.stale.nodes + c.stale.records }
+
+// MisplaceNodes makes the hints in all branches wrong, as the disk's collector would.
+func (c *Copy) MisplaceNodes() {
+	for _, l := range c.loadSubtrees([]trie.Ref{c.stored.ref}, true) {
+		if l.Children != nil {
+			for i := range l.Children {
+				l.Children[i].Hint++
+			}
+			c.writeNode(l.ref.Place, l.Node, disk.Brief)
+		}
+	}
+}

@@ -13,7 +13,6 @@ import (
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/durable"
 	"quayside.example/ledgerwatch/reference"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // Format names the layout of a server's data: the rows in the package comment, and the server's own. Any change
@@ -104,7 +103,7 @@ func (s *Store) Upgrade() {
 	s.disk.View().Close() // so that renewals see all that has no hints
 	for _, c := range s.copies {
 		if !c.stored.ref.IsEmpty() {
-			c.setRenewal(new(wire.Hash))
+			c.setRenewal(&renewalPass{withRecords: true})
 		}
 	}
 }

@@ -54,8 +54,12 @@ func (c *Copy) getAt(kind byte, number uint64, hint disk.Hint) []byte {
 		return nil
 	}
 	row, now, err := disk.GetAt(c.store.disk, c.bulk(kind, number), hint)
-	if c.store.fail(err); now != hint && (hint != 0 || kind == rowNode && number != c.stored.ref.Place) { // a root has none
-		c.staleHints++
+	switch c.store.fail(err); {
+	case now == hint:
+	case kind == rowNode && number != c.stored.ref.Place: // a root has none
+		c.stale.nodes++
+	case hint != 0:
+		c.stale.records++
 	}
 	return row
 }
@@ -83,13 +87,18 @@ func (w *writtenNodes) giveHints(n *trie.Node) {
 	}
 }
 
-// giveAddresses gives a new leaf the addresses of the versions in memory that have been written.
-func (c *Copy) giveAddresses(n *trie.Node) {
+// giveAddresses gives a new leaf those that a segment knows, once its versions are written. A record whose lock alone has changed keeps its own.
+func (c *Copy) giveAddresses(s *segment, n *trie.Node) {
 	for i := range n.Items {
-		if item := &n.Items[i]; item.Notes[0] == 0 {
-			if v := c.newVersions[linkIn(item).Hash]; v != nil && v.isWritten {
-				item.Notes = v.address().notes()
-			}
+		item := &n.Items[i]
+		if item.Notes[0] != 0 || !reference.IsRecordKey(item.Key) {
+			continue
+		}
+		hash := linkIn(item).Hash
+		if v := c.newVersions[hash]; v != nil && v.isWritten {
+			item.Notes = v.address().notes()
+		} else {
+			item.Notes = s.displaced[hash].notes()
 		}
 	}
 }
@@ -120,7 +129,7 @@ func (s *sightings) note(version *wire.Hash, slot uint64, value disk.Hint) {
 func (c *Copy) noteSighting(item *trie.Item) {
 	link, a := linkIn(item), addressOf(item)
 	if c.store.sightings.note(&link.Hash, a.slot, a.value); a.slot == 0 && link.Index <= c.stored.Index && link.Revision != 0 {
-		c.staleHints++
+		c.stale.records++
 	}
 }
 

@@ -117,7 +117,7 @@ func (c *Copy) supplyWhole(out *reply, root trie.Ref, paths []trie.Path) {
 		roots, items = append(roots, ref), items+n.Count
 	}
 	links, addresses := make([]reference.Link, 0, items), make([]address, 0, items)
-	for _, l := range c.loadSubtrees(roots) {
+	for _, l := range c.loadSubtrees(roots, true) {
 		if l.Node == nil {
 			continue
 		}

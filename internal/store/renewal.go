@@ -1,8 +1,6 @@
 package store
 
 import (
-	"slices"
-
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/trie"
@@ -14,11 +12,22 @@ import (
 //
 // It begins once readers have met so many stale hints that it pays. A row says how far it has got, so it goes on after a restart.
 
+// staleHints counts those that readers have met since the last step of a renewal. Each node that is stored takes one off the first count,
+// since writes give fresh hints too. So no renewal runs beside a bulk insert.
+type staleHints struct{ nodes, records uint64 }
+
+// A renewalPass is that row: from[32] withRecords.
+type renewalPass struct {
+	from wire.Hash
+	// Without its records a pass reads and writes only branches, and takes a tenth of the time.
+	withRecords bool
+}
+
 const (
-	// renewedAtOnce bounds the items of one step.
-	renewedAtOnce = 1024
-	// A copy renews after leastStale stale hints, and one more for every itemsPerStale of its items.
-	leastStale, itemsPerStale = 1024, 2
+	// A step passes at most recordsAtOnce items, or without its records eight times as many.
+	recordsAtOnce = 1024
+	// A pass is due after leastStale stale hints of one kind, and one more for every so many items of the trie.
+	leastStale, itemsPerNode, itemsPerRecord = 1024, 128, 16
 )
 
 // A Renewal is one step. Its reading is left to another goroutine.
@@ -26,33 +35,42 @@ type Renewal struct {
 	copy        *Copy // which only the owner may touch
 	life, index uint64
 	shadow      *Shadow
+	renewalPass
 
-	above []placedNode // the branches above the roots, children first
-	roots []trie.Ref
-	items uint64
-	next  *wire.Hash // where the next step begins, or nil
+	above       []placedNode // the branches above the roots, children first
+	roots       []trie.Ref
+	items, most uint64
+	next        *renewalPass // nil if this is the last step
 
 	loaded  []loadedNode
 	changed []bool
 }
 
 func (c *Copy) loadRenewal() {
-	if row := c.store.get(c.prefix(rowRenewal)); len(row) == len(wire.Hash{}) {
-		c.renewFrom = (*wire.Hash)(row)
+	if row := c.store.get(c.prefix(rowRenewal)); row != nil {
+		c.decode("the renewal of hints", row, func(r *wire.Reader) { c.renewal = &renewalPass{r.Hash(), r.Bool()} })
 	}
 }
 
-// setRenewal says from which key on hints are yet to be renewed. It takes nil for none.
-func (c *Copy) setRenewal(from *wire.Hash) {
-	if c.renewFrom, c.staleHints = from, 0; from == nil {
+// setRenewal takes nil once the pass is over.
+func (c *Copy) setRenewal(p *renewalPass) {
+	if c.stale.nodes = 0; p == nil {
 		c.store.disk.Delete(c.prefix(rowRenewal))
 	} else {
-		c.store.disk.Set(c.prefix(rowRenewal), from[:])
+		c.store.disk.Set(c.prefix(rowRenewal), wire.AppendBool(p.from[:], p.withRecords))
 	}
+	if c.renewal != nil && c.renewal.withRecords {
+		c.stale.records = 0
+	}
+	c.renewal = p
+}
+
+func (c *Copy) hasStaleRecords() bool {
+	return c.stale.records >= leastStale+c.stored.ref.Count/itemsPerRecord
 }
 
 func (c *Copy) needsRenewal() bool {
-	isDue := c.renewFrom != nil || c.staleHints >= leastStale+c.stored.ref.Count/itemsPerStale
+	isDue := c.renewal != nil || c.hasStaleRecords() || c.stale.nodes >= leastStale+c.stored.ref.Count/itemsPerNode
 	return isDue && c.fill == nil && !c.diverged && !c.stored.ref.IsEmpty()
 }
 
@@ -71,30 +89,43 @@ func (s *Store) BeginRenewal() *Renewal {
 	if s.isRenewing || s.hasEarlierFormat || s.err != nil {
 		return nil
 	}
-	i := slices.IndexFunc(s.copies, (*Copy).needsRenewal)
-	if i < 0 {
+	c := s.nextToRenew()
+	if c == nil {
 		return nil
 	}
-	c := s.copies[i]
-	if c.renewFrom == nil {
-		c.setRenewal(new(wire.Hash))
+	if c.renewal == nil {
+		c.setRenewal(&renewalPass{withRecords: c.hasStaleRecords()})
 	}
-	r := &Renewal{copy: c, life: c.life, index: c.stored.Index}
-	r.gather(c.stored.ref, trie.Path{}, c.renewFrom)
+	r := &Renewal{copy: c, life: c.life, index: c.stored.Index, renewalPass: *c.renewal, most: recordsAtOnce}
+	if !r.withRecords {
+		r.most *= 8
+	}
+	r.gather(c.stored.ref, trie.Path{})
 	r.shadow, s.isRenewing = c.Shadow(), true
 	return r
 }
 
-// gather adds the small subtrees from a key on, and reports whether there is room for more.
-func (r *Renewal) gather(ref trie.Ref, at trie.Path, from *wire.Hash) bool {
+// nextToRenew has the copies take turns, a pass at a time.
+func (s *Store) nextToRenew() *Copy {
+	for range s.copies {
+		if c := s.copies[s.renewalTurn]; c.needsRenewal() {
+			return c
+		}
+		s.renewalTurn = (s.renewalTurn + 1) % len(s.copies)
+	}
+	return nil
+}
+
+// gather adds the small subtrees from where the pass is, and reports whether there is room for more.
+func (r *Renewal) gather(ref trie.Ref, at trie.Path) bool {
 	if ref.IsEmpty() {
 		return true
 	}
-	if r.items > 0 && r.items+ref.Count > renewedAtOnce {
-		r.next = &at.Prefix
+	if r.items > 0 && r.items+ref.Count > r.most {
+		r.next = &renewalPass{at.Prefix, r.withRecords}
 		return false
 	}
-	if ref.Count <= renewedAtOnce {
+	if ref.Count <= r.most {
 		r.roots, r.items = append(r.roots, ref), r.items+ref.Count
 		return true
 	}
@@ -103,11 +134,11 @@ func (r *Renewal) gather(ref trie.Ref, at trie.Path, from *wire.Hash) bool {
 		return false
 	}
 	first, hasRoom := 0, true
-	if at.Holds(from) {
-		first = trie.Nibble(from, at.Depth)
+	if at.Holds(&r.from) {
+		first = trie.Nibble(&r.from, at.Depth)
 	}
 	for i := first; i < trie.Fanout && hasRoom; i++ {
-		hasRoom = r.gather(n.Children[i], at.Child(i), from)
+		hasRoom = r.gather(n.Children[i], at.Child(i))
 	}
 	r.above = append(r.above, placedNode{ref.Place, n})
 	return hasRoom
@@ -116,7 +147,7 @@ func (r *Renewal) gather(ref trie.Ref, at trie.Path, from *wire.Hash) bool {
 // Read waits for the disk. Call it once, on any goroutine. It passes over whatever is missing, which is recent and so has fresh hints.
 func (r *Renewal) Read() {
 	r.shadow.Use(func(c *Copy) {
-		r.loaded = c.loadSubtrees(r.roots)
+		r.loaded = c.loadSubtrees(r.roots, r.withRecords)
 		r.changed = make([]bool, len(r.loaded))
 		r.findRecords(c)
 	})
@@ -189,22 +220,21 @@ func (s *Store) EndRenewal(r *Renewal) {
 // write writes what has changed of a subtree, so that a branch lies beside its leaves. It reports whether the subtree's own hint has changed.
 func (r *Renewal) write(i int, children [][]int) bool {
 	l := &r.loaded[i]
-	if l.Node == nil {
-		return false
-	}
 	for _, child := range children[i] {
 		r.changed[i] = r.write(child, children) || r.changed[i]
 	}
 	if r.changed[i] {
 		life := disk.Lasting
-		if r.items >= renewedAtOnce/4 {
+		if r.items >= r.most/4 {
 			life = disk.Settled
 		}
 		l.hint = r.copy.rewriteNode(l.ref.Place, l.Node, life)
 	}
-	old := l.ref.Hint
+	if l.hint == 0 || uint64(l.hint) == l.ref.Hint {
+		return false
+	}
 	l.ref.Hint = uint64(l.hint)
-	return l.ref.Hint != old
+	return true
 }
 
 // rewriteNode caches a node only in place of an older form of it.

@@ -175,3 +175,23 @@ func TestARenewalBringsBackNothingThatWasFreedMeanwhile(t *testing.T) {
 		})
 	}
 }
+
+func TestNodesThatHaveMovedAreFoundAgainWithNoRecordRead(t *testing.T) {
+	t.Parallel()
+	const keys = 6000
+	u := newTruth()
+	u.put(0, keys, 50)
+	m := newMachine(t, u)
+	m.store.Upgrade()
+	m.follow(u.last()).commit()
+	m.MisplaceNodes()
+	if m.getAllCold(t, keys) == 0 || !m.renew(func() {}) || m.store.Renewing() > 0 {
+		t.Fatal("one step should pass all the branches")
+	}
+	if written := m.disk.Pending(); written > 40*keys {
+		t.Errorf("it has written %d bytes", written)
+	}
+	if stale := m.getAllCold(t, keys); stale > 0 {
+		t.Errorf("%d hints are still stale", stale)
+	}
+}

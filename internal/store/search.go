@@ -17,7 +17,7 @@ type search struct {
 	depth int        // of next
 	last  *trie.Node // that it has passed
 	read  []placedNode
-	stale uint64 // the hints among those
+	stale staleHints
 }
 
 type placedNode struct {
@@ -78,7 +78,7 @@ func searchAll(from disk.Reader, searches []*search) {
 		err := disk.GetAllAt(from, keys, hints, func(i int, row []byte) bool {
 			run := searches[starts[i]:starts[i+1]]
 			if hints[i] != disk.Hint(run[0].next.Hint) {
-				run[0].stale++
+				run[0].stale.nodes++
 			}
 			n := decodeNode(slices.Clone(row), run[0].next.Hash)
 			if n != nil {
@@ -106,7 +106,7 @@ func (c *Copy) loadAll(searches []*search) {
 }
 
 func (c *Copy) cachePath(s *search, isDear bool) {
-	c.staleHints += s.stale
+	c.stale = staleHints{c.stale.nodes + s.stale.nodes, c.stale.records + s.stale.records}
 	for _, p := range s.read {
 		c.cacheNode(p.place, p.node, isDear)
 	}

@@ -24,6 +24,7 @@ type Store struct {
 	err     error
 
 	hasEarlierFormat bool // see [Store.Upgrade]
+	renewalTurn      int
 	isRenewing       bool
 
 	byShard map[charter.Shard]*Copy

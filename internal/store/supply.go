@@ -34,7 +34,7 @@ const (
 	// maxWanted bounds the nodes, and the versions, of one want. So it bounds the time that either side spends.
 	maxWanted = 256
 	// maxSteps bounds the versions of the shard's chain in one reply, which mostly cost no write.
-	maxSteps = 2048
+	maxSteps = 4096
 	// A portion may have a branch for each of its items, and more only if its keys were ground.
 	maxPieces = maxSteps + 2*maxWanted
 	// A reply is full at fullReply bytes, and its last pieces take it no further than maxReply.
