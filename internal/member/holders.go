@@ -34,6 +34,7 @@ type claim struct {
 	needs          []reference.Need
 	firm           charter.Firm
 	arrived, tried reference.Time // when its first attempt came here, and when this one did
+	hasOverstayed  bool           // its grace, so it keeps no place. Otherwise its next attempt would have the key before the waiter
 	held           time.Duration  // for which its earlier attempts have had their locks
 }
 
@@ -81,7 +82,8 @@ func (h *lockHolders) rank(c *claim) reference.Time {
 		return c.since
 	}
 	seen := max(c.arrived, c.tried-min(c.tried, reference.Time(longestBelieved)))
-	return max(c.since+reference.Time(leastGrace), seen) - reference.Time(leastGrace)
+	way := reference.Time(h.usualGrace()) // more than an honest first attempt takes to get here
+	return max(c.since+way, seen) - way
 }
 
 func (h *lockHolders) hasSpent(firm charter.Firm) bool {
@@ -144,14 +146,17 @@ func (h *lockHolders) press(wanted map[string]*demand) {
 	}
 }
 
+func (h *lockHolders) usualGrace() time.Duration { return max(graceRounds*h.round, leastGrace) }
+
 // judge takes a holder that has kept some waiters out of a key, the oldest first. One that has had to try again has a longer grace, as it may just be slow.
 func (h *lockHolders) judge(o *holder, waiters []*waiter, held time.Duration) {
-	usual := max(graceRounds*h.round, leastGrace)
-	grace := usual + o.txn.Seniority
+	usual := h.usualGrace()
+	grace := usual + min(o.txn.Seniority, usual)
 	if h.hasSpent(o.firm) {
 		grace = usual
 	}
-	if held > grace || h.byRank(&waiters[0].claim, &o.claim) < 0 {
+	isYounger := h.byRank(&waiters[0].claim, &o.claim) < 0
+	if o.hasOverstayed = o.hasOverstayed || held > grace && !isYounger; o.hasOverstayed || isYounger {
 		o.giveWay(h.m)
 	}
 	for _, w := range waiters {

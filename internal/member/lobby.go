@@ -23,9 +23,9 @@ type lobby struct {
 	m       *Member
 	waiters []*waiter // by rank, as of the last review
 	byName  map[waiterName]*waiter
-	kept    map[claimant]*waiter        // the places of aborted attempts, which have no call
-	newest  map[claimant]reference.Time // the deadline of each retry's newest attempt, until that has passed
-	wanted  map[string]*demand          // the keys of those that must still wait
+	kept    map[claimant]*waiter // the places of aborted attempts, which have no call
+	pasts   map[claimant]*past
+	wanted  map[string]*demand // the keys of those that must still wait
 	bytes   int
 	holders lockHolders
 
@@ -52,6 +52,13 @@ type waiter struct {
 
 func (w *waiter) is(c call) bool { return c.Call == w.Call }
 
+// A past is what the shard has seen of a transaction's attempts. It bears out an honest claim of age, so that shards agree on ranks even when an allowance is spent.
+type past struct {
+	arrived  reference.Time // the first
+	deadline reference.Time // of the newest
+	held     time.Duration
+}
+
 // A demand is what those that must still wait want of one key.
 type demand struct {
 	mode    reference.Mode // of them all
@@ -60,7 +67,7 @@ type demand struct {
 }
 
 func newLobby(m *Member) lobby {
-	return lobby{m: m, byName: map[waiterName]*waiter{}, kept: map[claimant]*waiter{}, newest: map[claimant]reference.Time{}, wanted: map[string]*demand{}, holders: lockHolders{m: m}}
+	return lobby{m: m, byName: map[waiterName]*waiter{}, kept: map[claimant]*waiter{}, pasts: map[claimant]*past{}, wanted: map[string]*demand{}, holders: lockHolders{m: m}}
 }
 
 // pop returns the next call that is ready, if its value fits.
@@ -109,6 +116,8 @@ func (y *lobby) letsPass(c call) bool {
 		return true
 	} else if w != nil {
 		own = w.claim
+	} else if p := y.pasts[own.claimant]; p != nil {
+		own.arrived = p.arrived
 	}
 	switch older := y.ahead(&own); {
 	case older == nil, older.goesIn > y.entries, slices.ContainsFunc(own.needs, func(n reference.Need) bool { return y.look(n).keepsOut }):
@@ -170,7 +179,9 @@ func (y *lobby) park(c call, request wire.Hash) *waiter {
 	}
 	w := &waiter{call: c, claim: y.claimOf(&c.Request), name: name}
 	y.waiters, y.byName[name] = append(y.waiters, w), w
-	y.count(c.Size())
+	if y.count(c.Size()); w.txn != nil {
+		y.remember(&w.claim)
+	}
 	return w
 }
 
@@ -211,7 +222,7 @@ func (y *lobby) noteVote(q *reference.Request, v *reference.Vote, w *waiter) {
 	switch {
 	case v.IsDecided():
 		c = cmp.Or(y.holders.remove(v.Txn), c)
-		if mayRetry := v.Cause == reference.CauseConflict || v.Cause == reference.CauseLate && len(y.waiters) > 0; mayRetry && c != nil {
+		if mayRetry := v.Cause == reference.CauseConflict || v.Cause == reference.CauseLate; mayRetry && c != nil {
 			y.keepPlace(*c)
 		}
 	case v.State != reference.Prepared || !q.Step.Prepare || !q.Step.Txn.HasDecider():
@@ -224,16 +235,25 @@ func (y *lobby) noteVote(q *reference.Request, v *reference.Vote, w *waiter) {
 
 // keepPlace keeps that of an attempt, unless the next has come already.
 func (y *lobby) keepPlace(c claim) {
-	for _, w := range y.waiters {
-		if w.claimant == c.claimant {
-			w.arrived, w.held = min(w.arrived, c.arrived), max(w.held, c.held)
-		}
-	}
-	if len(y.waiters) >= lobbyCalls || y.newest[c.claimant] > c.txn.Deadline || y.kept[c.claimant] != nil {
+	past := y.remember(&c)
+	past.held = max(past.held, c.held)
+	if c.hasOverstayed || len(y.waiters) == 0 && c.txn.Deadline < y.m.srv.lastLatest || len(y.waiters) >= lobbyCalls || past.deadline > c.txn.Deadline || y.kept[c.claimant] != nil {
 		return
 	}
 	w := &waiter{claim: c, restsUntil: y.m.srv.Now() + keptRounds*y.holders.round}
 	y.waiters, y.kept[c.claimant] = append(y.waiters, w), w
+}
+
+// remember notes an attempt at a transaction that has waited, or is tried again.
+func (y *lobby) remember(c *claim) *past {
+	p := y.pasts[c.claimant]
+	if p == nil {
+		if p = (&past{arrived: c.arrived}); len(y.pasts) < 4*lobbyCalls {
+			y.pasts[c.claimant] = p
+		}
+	}
+	p.deadline = max(p.deadline, min(c.txn.Deadline, c.tried+reference.Time(reference.MaxLife)))
+	return p
 }
 
 // claimOf returns that of a request that is new here, which takes over any place that is kept for it.
@@ -242,9 +262,9 @@ func (y *lobby) claimOf(q *reference.Request) claim {
 	if c.txn == nil || c.txn.Seniority == 0 {
 		return c
 	}
-	y.newest[c.claimant] = max(y.newest[c.claimant], min(c.txn.Deadline, c.arrived+reference.Time(reference.MaxLife)))
+	past := y.remember(&c)
+	c.arrived, c.held = past.arrived, past.held
 	if place := y.kept[c.claimant]; place != nil && c.txn.ID() != place.txn.ID() {
-		c.arrived, c.held = place.arrived, place.held
 		delete(y.kept, c.claimant)
 	}
 	return c
@@ -283,7 +303,7 @@ func (y *lobby) releaseVoted(o *reference.Outcome, endsRests bool) (hasReleased 
 }
 
 func (y *lobby) tick() {
-	maps.DeleteFunc(y.newest, func(_ claimant, deadline reference.Time) bool { return deadline < y.m.srv.lastLatest })
+	maps.DeleteFunc(y.pasts, func(_ claimant, p *past) bool { return y.m.srv.lastLatest.Sub(p.deadline) > lobbyFor })
 	y.review()
 }
 
