@@ -1,6 +1,6 @@
 # H1265: late answers were taken for a queue
 
-> **Current.** Fixed for answers of up to 750 ms.
+> **Superseded** by [one-scheduler.md](one-scheduler.md): servers now give credit, which has replaced the overdraft and the steady delay.
 
 **Found by** [a test of starved machines](going-home.md).
 
@@ -8,7 +8,7 @@
 
 **Cause.** A window knew only the quickest answer that it had ever seen. And a session had at most 256 writes open on a shard, which at 400 ms is 640 a second.
 
-**Fix.** What an answer takes among at most 64 calls is [the way's delay](../internal/window/way.go) for as long as it is steady, and the target is an eighth more.
+**Fix.** What an answer takes among at most 64 calls is the way's delay for as long as it is steady, and the target is an eighth more.
 A first version did not ask for steadiness. At the peak most windows hold few calls, so their targets would follow the queues upwards.
 [An earlier try](one-window.md) allowed twice the delay and more, and senders outbid each other. Writes go on in up to four series of numbers once the oldest has waited 250 ms.
 

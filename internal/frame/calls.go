@@ -24,7 +24,7 @@ const MaxCalls = 1 << 12
 type Requests struct {
 	Calls []Call
 
-	HasWaited bool // set by a server's scheduler, if that had no room for them at first
+	HasWaited bool // set by a server's scheduler, if two rounds had no room for them
 }
 
 // A Call is one request.

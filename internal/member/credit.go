@@ -20,7 +20,7 @@ func (s *Server) GiveCredit(frames []frame.Outgoing) {
 	union, now := s.Checker.Charter(), s.Now()
 	hasCredit := func(to charter.ID) bool {
 		at, hasWaited := s.waitedAt[union.Member(to).Firm]
-		return !hasWaited || now-at >= s.Peers.Timeout()
+		return !hasWaited || now-at >= leaderWindow.Target
 	}
 	for _, out := range frames {
 		switch f := out.Frame.(type) {

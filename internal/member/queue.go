@@ -56,7 +56,7 @@ func (f *fairQueue) pop(srv *Server, mostBytes int) (c call, ok bool) {
 // noteWaits withholds credit from the firms whose calls have found no room.
 func (f *fairQueue) noteWaits(srv *Server) {
 	for i := 0; f.count > 0 && i < len(f.firms); i++ {
-		if calls := f.firms[i].calls; len(calls) > 0 {
+		if calls := f.firms[i].calls; len(calls) > 0 && srv.Now()-calls[0].at >= leaderWindow.Target {
 			srv.NoteWait(calls[0].from.Member)
 		}
 	}

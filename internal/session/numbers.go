@@ -24,17 +24,19 @@ type series struct {
 
 func (r series) hasRoom() bool { return len(r.writes) < reference.Window || r.writes[0].state == ended }
 
-// slowSeries are enough to fill a window.
-var slowSeries = clientWindow.Burst / reference.Window
+// slowSeries are enough for all that a shard may have in flight.
+const slowSeries = mostInFlight / reference.Window
 
 // inUse returns the first series that neither a lock nor a slow way holds up, which may be yet to begin.
 func (n *numbers) inUse(now time.Duration) int {
+	isSlow := false
 	for i, r := range n.series {
 		if r.hasRoom() {
 			return i
 		}
 		first := r.writes[0]
-		if isSlow := i+1 < slowSeries && now-first.last.at >= clientWindow.Target; !isSlow && first.lockedAt == 0 {
+		isSlow = isSlow || first.lockedAt == 0 && now-first.last.at >= clientWindow.Target
+		if first.lockedAt == 0 && (!isSlow || i+1 >= slowSeries) {
 			return i
 		}
 	}

@@ -1,13 +1,13 @@
 // Package admission is a server's one scheduler. It decides which frame the server's goroutine handles next.
 // It does no I/O and is given its time, so the simulator runs it too.
 //
-// A server works in rounds, each of which ends with a seal. Each firm has a queue for each [Class] of work, and pays for the time
-// that its work is measured to take. Every class but new calls is served as it comes, up to a quantum for each firm in each round.
-// So a flood of any kind delays the others by one quantum, and background work always gets its own.
+// A server works in rounds, each of which ends with a seal. Each firm has a queue for each [Class] of work, and each queue gets a quantum
+// of time in each round. It pays for what its work is measured to take. So a flood of any kind delays the others by one quantum,
+// and background work always gets its own. While work is left, the next round follows at once.
 //
-// New calls come last, because each brings work of all the other kinds. A round takes only as many as keep it short.
-// The excess thus waits here, where the firms take turns and nothing has been spent on it, and not between the members of a shard,
-// where it would delay every firm. A call whose caller has given up meanwhile is dropped.
+// New calls come last, because each brings work of all the other kinds. A firm's excess thus waits here,
+// where nothing has been spent on it, and not between the members of a shard, where it would delay every firm.
+// A call whose caller has given up meanwhile is dropped.
 package admission
 
 import (
@@ -34,21 +34,23 @@ const (
 	NewCalls
 )
 
+// quanta are the time that each of a firm's queues gets in a round. That for new calls is divided among the firms that have lately made any.
+// Short rounds keep a flood from delaying the others, but cost more seals and syncs, so a firm that is alone gets long ones (journal/one-scheduler.md).
+var quanta = [...]time.Duration{
+	Control: 20 * time.Millisecond, Replication: 32 * time.Millisecond, Finishing: 10 * time.Millisecond,
+	Background: 5 * time.Millisecond, NewCalls: 32 * time.Millisecond,
+}
+
 const (
-	// Round is how long a round's new calls and its seal are meant to take.
-	Round = 20 * time.Millisecond
-	// mostOwed bounds what one frame costs its firm, as the whole process may have been stopped meanwhile.
-	mostOwed = 5 * Round
-
-	// A round has room for calls of a weight between these. The least still pays for the round's seal and sync.
-	leastRoom, mostRoom = 64, 2048
-	// A firm's turn is for calls of this weight. Each unit costs it leastCost, or its measured time if that is more.
-	// A write takes next to none here, since its work comes later.
-	turnWeight, leastCost = 32, 10 * time.Microsecond
+	// One frame costs its firm at most mostOwed quanta, as the whole process may have been stopped meanwhile.
+	mostOwed = 3
+	// A firm has lately made calls if it has within lateRounds.
+	lateRounds = 64
+	// New calls are handled partCalls at a time. They pay leastCost for each unit of their [Weight], or their measured time if that is more.
+	partCalls, leastCost = 32, 20 * time.Microsecond
+	// orderedWeight is that of a call which is no direct read. It takes next to no time here, since its work comes later.
+	orderedWeight = 4
 )
-
-// quanta are the time that a firm gets in each round, or for new calls in each turn.
-var quanta = [...]time.Duration{Control: Round, Replication: Round, Finishing: Round / 2, Background: Round / 4, NewCalls: turnWeight * leastCost}
 
 // Weight is about what so many calls of so many bytes cost a server, in reads.
 func Weight(calls, bytes int) int { return calls + bytes>>10 }
@@ -89,22 +91,24 @@ type Job struct {
 
 // A Scheduler is for one goroutine. It holds whatever it is given, so its user bounds that.
 type Scheduler struct {
-	now      func() time.Duration
-	classes  [len(quanta)]class
-	room     int           // for the next round's new calls
-	isLate   bool          // the last round has left some waiting
-	admitted time.Duration // when this round began to take them
+	now     func() time.Duration
+	classes [len(quanta)]class
+	round   uint64
 }
 
 // New returns a scheduler that measures by a timer.
-func New(now func() time.Duration) *Scheduler { return &Scheduler{now: now, room: mostRoom} }
+func New(now func() time.Duration) *Scheduler {
+	s := &Scheduler{now: now}
+	s.EndRound()
+	return s
+}
 
 // Add queues a member's frame.
 func (s *Scheduler) Add(sender *charter.Member, j Job) {
 	class, whole := ClassOf(sender, j.Frame), &whole{done: j.Done}
 	add := func(class Class, f frame.Frame) {
 		whole.parts++
-		s.classes[class].queueOf(sender, quanta[class]).add(part{j.From, f, j.At, whole})
+		s.classes[class].queueOf(sender).add(part{j.From, f, j.At, s.round, whole})
 		s.classes[class].count++
 	}
 	switch f := j.Frame.(type) {
@@ -121,12 +125,12 @@ func (s *Scheduler) Add(sender *charter.Member, j Job) {
 		if len(finishing) > 0 {
 			add(Finishing, &frame.Requests{Calls: finishing})
 		}
-		if len(finishing) == 0 && len(fresh) <= turnWeight {
+		if len(finishing) == 0 && len(fresh) <= partCalls {
 			add(NewCalls, f)
 			return
 		}
-		for ; len(fresh) > 0; fresh = fresh[min(len(fresh), turnWeight):] {
-			add(NewCalls, &frame.Requests{Calls: fresh[:min(len(fresh), turnWeight)]})
+		for ; len(fresh) > 0; fresh = fresh[min(len(fresh), partCalls):] {
+			add(NewCalls, &frame.Requests{Calls: fresh[:min(len(fresh), partCalls)]})
 		}
 	default:
 		add(class, f)
@@ -149,52 +153,43 @@ func split(calls []frame.Call) (finishing, fresh []frame.Call) {
 	return finishing, fresh
 }
 
-// Serve handles all but new calls, as far as each firm's quantum for this round goes.
+// Serve handles all but new calls, as far as the quanta of this round go. It may be called whenever frames have come.
 func (s *Scheduler) Serve(handle Handler) {
-	for i := range NewCalls {
-		c := &s.classes[i]
-		for j := 0; c.count > 0 && j < len(c.queues); j++ {
-			for q := c.queues[j]; !q.isEmpty() && q.credit > 0; {
-				s.run(c, q, 0, handle)
+	for class := range NewCalls {
+		s.serve(class, handle)
+	}
+}
+
+// Admit does the same for new calls. The server then seals, and calls EndRound.
+func (s *Scheduler) Admit(handle Handler) { s.serve(NewCalls, handle) }
+
+func (s *Scheduler) serve(class Class, handle Handler) {
+	c := &s.classes[class]
+	for i := 0; c.count > 0 && i < len(c.queues); i++ {
+		for q := c.queues[i]; !q.isEmpty() && q.credit > 0; c.count-- {
+			p, began, least := q.pop(), s.now(), time.Duration(0)
+			if class == NewCalls {
+				least = time.Duration(max(p.prepare(began, s.round), 1)) * leastCost
 			}
+			handle(p.from, p.frame)
+			took := s.now() - began
+			q.credit -= max(least, min(took, mostOwed*c.quantum))
+			p.whole.end(took)
 		}
 	}
 }
 
-// Admit handles the new calls that this round has room for, the firms' in turn. The server then seals, and calls EndRound.
-func (s *Scheduler) Admit(handle Handler) {
-	c := &s.classes[NewCalls]
-	s.admitted = s.now()
-	for room := s.room; room > 0 && c.count > 0; {
-		q := c.nextInTurn(quanta[NewCalls])
-		weight := q.first().prepare(s.now(), s.isLate)
-		s.run(c, q, time.Duration(1+weight)*leastCost, handle)
-		if room -= 1 + weight; s.now()-s.admitted >= Round {
-			break
-		}
-	}
-	s.isLate = c.count > 0
-}
-
-// run handles the first part of a queue, and has its firm pay for it.
-func (s *Scheduler) run(c *class, q *queue, least time.Duration, handle Handler) {
-	p, began := q.pop(), s.now()
-	c.count--
-	handle(p.from, p.frame)
-	took := s.now() - began
-	q.credit -= max(least, min(took, mostOwed))
-	p.whole.end(took)
-}
-
-// EndRound begins the next round. That has more room for new calls if this one was short, and less if it was long.
+// EndRound gives each queue its next quantum. None saves up more than one.
 func (s *Scheduler) EndRound() {
-	if s.admitted != 0 {
-		took := min(max(s.now()-s.admitted, Round/2), 2*Round)
-		s.room, s.admitted = min(max(int(time.Duration(s.room)*Round/took), leastRoom), mostRoom), 0
-	}
-	for i := range NewCalls {
-		for _, q := range s.classes[i].queues {
-			q.credit = min(q.credit+quanta[i], quanta[i])
+	s.round++
+	for class, quantum := range quanta {
+		c := &s.classes[class]
+		if Class(class) == NewCalls {
+			quantum /= time.Duration(max(c.usedSince(s.round-min(s.round, lateRounds)), 1))
+		}
+		c.quantum = quantum
+		for _, q := range c.queues {
+			q.credit = min(q.credit+quantum, quantum)
 		}
 	}
 }

@@ -57,7 +57,6 @@ func calls(n int) func() frame.Frame {
 
 func callsOf(f frame.Frame) []frame.Call { return f.(*frame.Requests).Calls }
 
-// A frame counts as one more call.
 func TestFirmsGetEqualSharesWhateverTheSizeOfTheirBatches(t *testing.T) {
 	s := newServer()
 	var served [3]int
@@ -65,9 +64,9 @@ func TestFirmsGetEqualSharesWhateverTheSizeOfTheirBatches(t *testing.T) {
 		for firm, size := range []int{1, 50, frame.MaxCalls} {
 			s.flood(charter.ID(firm), 2+2048/size, calls(size))
 		}
-		s.round(func(from charter.ID, f frame.Frame) { served[from] += 1 + len(callsOf(f)) })
+		s.round(func(from charter.ID, f frame.Frame) { served[from] += len(callsOf(f)) })
 	}
-	if least := slices.Min(served[:]); least == 0 || slices.Max(served[:])-least > 100 {
+	if least := slices.Min(served[:]); least == 0 || slices.Max(served[:])-least > 32 {
 		t.Errorf("served %v", served)
 	}
 }
@@ -75,9 +74,10 @@ func TestFirmsGetEqualSharesWhateverTheSizeOfTheirBatches(t *testing.T) {
 func TestFirmsGetEqualTimeWhateverTheirRequestsCost(t *testing.T) {
 	s, costs := newServer(), []time.Duration{20 * time.Microsecond, 2 * time.Millisecond}
 	var spent [2]time.Duration
+	read := func() frame.Frame { return &frame.Requests{Calls: []frame.Call{{Direct: true}}} }
 	for range 500 {
-		s.flood(0, 2048, calls(1))
-		s.flood(1, 2048, calls(1))
+		s.flood(0, 2048, read)
+		s.flood(1, 2048, read)
 		s.round(func(from charter.ID, _ frame.Frame) { s.now, spent[from] = s.now+costs[from], spent[from]+costs[from] })
 	}
 	if (spent[0] - spent[1]).Abs() > 2*costs[1] {
@@ -139,17 +139,15 @@ func TestEveryOtherClassPassesAFloodOfNewCalls(t *testing.T) {
 	}
 }
 
-// Each call costs a tenth of a millisecond, but only once the server seals.
-func TestRoundsStayShortThoughCallsCostLater(t *testing.T) {
+func TestAFloodDelaysAnotherFirmsCallByOneQuantum(t *testing.T) {
 	s := newServer()
-	for round := range 20 {
-		s.flood(1, 2, calls(frame.MaxCalls))
-		var owed time.Duration
-		s.Admit(func(_ transport.Peer, f frame.Frame) { owed += time.Duration(len(callsOf(f))) * time.Millisecond / 10 })
-		s.now += owed
-		if s.EndRound(); round > 5 && (owed < admission.Round*3/4 || owed > admission.Round*5/4) {
-			t.Errorf("round %d took %v", round, owed)
-		}
+	s.flood(1, 2, calls(frame.MaxCalls))
+	s.add(2, calls(1)())
+	s.round(func(charter.ID, frame.Frame) {})
+	s.add(2, calls(1)())
+	taken := 0
+	if s.round(func(_ charter.ID, f frame.Frame) { taken += len(callsOf(f)) }); s.waiting[2] > 0 || taken > 250 || !s.HasWork(true) {
+		t.Errorf("a round took %d calls, and left %d frames of the other firm", taken, s.waiting[2])
 	}
 }
 

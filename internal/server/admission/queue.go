@@ -11,15 +11,16 @@ import (
 
 // A class has a queue for each firm that has ever sent work of its kind, and one for all members that are put out.
 type class struct {
-	queues []*queue
-	turn   int
-	count  int // of their parts
+	queues  []*queue
+	quantum time.Duration // in this round
+	count   int           // of their parts
 }
 
 type queue struct {
 	owner  owner
 	parts  []part
 	taken  int           // of those, at the front
+	usedIn uint64        // the round in which a part last came
 	credit time.Duration // below zero after a frame that took longer
 }
 
@@ -33,6 +34,7 @@ type part struct {
 	from  transport.Peer
 	frame frame.Frame
 	at    time.Duration
+	round uint64 // in which it came
 	whole *whole
 }
 
@@ -50,7 +52,7 @@ func (w *whole) end(took time.Duration) {
 	}
 }
 
-func (c *class) queueOf(sender *charter.Member, quantum time.Duration) *queue {
+func (c *class) queueOf(sender *charter.Member) *queue {
 	o := owner{firm: sender.Firm}
 	if IsPutOut(sender) {
 		o = owner{isPutOut: true}
@@ -60,28 +62,26 @@ func (c *class) queueOf(sender *charter.Member, quantum time.Duration) *queue {
 			return q
 		}
 	}
-	c.queues = append(c.queues, &queue{owner: o, credit: quantum})
+	c.queues = append(c.queues, &queue{owner: o, credit: c.quantum})
 	return c.queues[len(c.queues)-1]
 }
 
-// nextInTurn returns the queue to serve, by deficit round robin. One must have a part.
-func (c *class) nextInTurn(quantum time.Duration) *queue {
-	q := c.queues[c.turn]
-	for q.credit <= 0 || q.isEmpty() {
-		c.turn = (c.turn + 1) % len(c.queues)
-		q = c.queues[c.turn]
-		q.credit = min(q.credit, 0) + quantum
+// usedSince counts the queues that have had a part in some round or after it.
+func (c *class) usedSince(round uint64) (n int) {
+	for _, q := range c.queues {
+		if q.usedIn >= round || !q.isEmpty() {
+			n++
+		}
 	}
-	return q
+	return n
 }
 
 func (q *queue) isEmpty() bool { return q.taken == len(q.parts) }
-func (q *queue) add(p part)    { q.parts = append(q.parts, p) }
-func (q *queue) first() *part  { return &q.parts[q.taken] }
+func (q *queue) add(p part)    { q.parts, q.usedIn = append(q.parts, p), p.round }
 
 func (q *queue) pop() part {
-	p := *q.first()
-	*q.first() = part{}
+	p := q.parts[q.taken]
+	q.parts[q.taken] = part{}
 	if q.taken++; 2*q.taken >= len(q.parts) {
 		q.parts, q.taken = slices.Delete(q.parts, 0, q.taken), 0
 	}
@@ -89,16 +89,19 @@ func (q *queue) pop() part {
 }
 
 // prepare takes the wait off the time that some new calls have left, drops those that have none, and returns the weight of the rest.
-func (p *part) prepare(now time.Duration, isLate bool) (weight int) {
+func (p *part) prepare(now time.Duration, round uint64) (weight int) {
 	f, bytes, kept := p.frame.(*frame.Requests), 0, 0
 	for i := range f.Calls {
 		if q := &f.Calls[i]; q.Spend(now - p.at) {
 			if kept != i {
 				f.Calls[kept] = *q
 			}
+			if !q.Direct {
+				weight += orderedWeight - 1
+			}
 			kept, bytes = kept+1, bytes+len(q.Value)+q.Request.Step.Size()
 		}
 	}
-	f.Calls, f.HasWaited = f.Calls[:kept], isLate && now-p.at >= Round
-	return Weight(kept, bytes)
+	f.Calls, f.HasWaited = f.Calls[:kept], round > p.round+1
+	return weight + Weight(kept, bytes)
 }
