@@ -155,6 +155,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [sending-again.md](sending-again.md): when the third design's client sends a call again, what it does under overload, and what a call costs. *Partly superseded.*
 - [one-window.md](one-window.md): one rule for how much clients and leaders have under way, and for fair shares.
 - [overload-is-demand.md](overload-is-demand.md): an overload is told by demand, and no longer by refusals; stalls need no excuses.
+- [one-scheduler.md](one-scheduler.md): one scheduler in each server, credit in replies, and scarce processors in the simulator.
 - [refusing-at-once.md](refusing-at-once.md): H1286; one rule for which calls may wait, at a shard and in a client that is short of processor time.
 - [console.md](console.md): the console, polling, metrics and the OpenAPI file. *Partly superseded.*
 
@@ -535,11 +536,11 @@ The manual lists [those that are open](../docs/known-issues.md).
 - [bug-k21-a-leap-at-the-peak.md](bug-k21-a-leap-at-the-peak.md): open; at the peak, calls once timed out for seven seconds.
 - [bug-k19-starved-unions-keep-changing.md](bug-k19-starved-unions-keep-changing.md): mostly mended; asks for a status piled up at starved servers, and calls waited behind them.
 - [bug-h2110-returning-server-rereads-receipts.md](bug-h2110-returning-server-rereads-receipts.md): partly mended; a restarted server did not get its seats back through long queues.
-- [bug-h1265-late-answers-taken-for-a-queue.md](bug-h1265-late-answers-taken-for-a-queue.md): a route that became slow closed the windows.
+- [bug-h1265-late-answers-taken-for-a-queue.md](bug-h1265-late-answers-taken-for-a-queue.md): a route that became slow closed the windows. *Partly superseded.*
 - [bug-h1560-refusals-fill-a-gateway.md](bug-h1560-refusals-fill-a-gateway.md): a gateway on one processor spent it on refusals.
 - [bug-h1561-refusals-after-a-freeze.md](bug-h1561-refusals-after-a-freeze.md): a slow spell on nearly full machines was taken for an overload.
 - [bug-h3240-a-pile-taken-for-a-flood.md](bug-h3240-a-pile-taken-for-a-flood.md): what a paused client read afterwards counted as new demand.
-- [bug-h3242-late-refusals.md](bug-h3242-late-refusals.md): open; as an overload begins, some refusals take seconds.
+- [bug-h3242-late-refusals.md](bug-h3242-late-refusals.md): open; as an overload begins, some refusals take seconds. *Partly superseded.*
 - [bug-h3241-a-stall-taken-for-an-old-charter.md](bug-h3241-a-stall-taken-for-an-old-charter.md): followers complained of honest leaders after a stall.
 - [bug-h2111-one-impatient-call.md](bug-h2111-one-impatient-call.md): one impatient call has hundreds of patient ones refused.
 - [bug-h3220-overlapping-locks.md](bug-h3220-overlapping-locks.md): a reader could keep a shared lock for ever.
