@@ -48,28 +48,41 @@ func (s *archives) tryToWrite(id charter.ID) bool {
 
 // append reports whether the disk has any entry with a receipt to run, without which a writer learns nothing.
 func (s *archives) append(id charter.ID, d *disk.Memory) bool {
-	c, opened := s.Charter(), s.openStore(d)
+	opened := s.openStore(d)
 	held := opened.Copy(0)
 	if held.HeldIndex() <= held.Ran().Index {
 		return false
 	}
-	w := archive.Start(archive.Config{
-		Dir: filepath.Join(s.dir, c.Member(id).Name), Checker: charter.NewChecker(c), Signer: charter.NewSigner(c, chartertest.KeyOf(c, id)), Logger: slog.New(slog.DiscardHandler),
-	})
+	w := s.startWriter(s.Charter(), id)
 	defer w.Close()
-	feed, began := w.Feed(opened, func(charter.Shard) uint64 { return held.Settled() }, func() {}), time.Now()
+	feed, now := w.Feed(opened, func(charter.Shard) uint64 { return held.Settled() }, func() {}), time.Duration(0)
 	for o := held.Run(); o != nil; o = held.Run() {
 		feed.Ran(0, o)
 	}
-	for now := second; time.Since(began) < w.Status().Lag; now += second {
+	s.flush(w, func() {
 		opened.EndBatch()
-		if err := disk.CommitAndSync(d); err != nil || time.Since(began) > 2*time.Minute {
-			s.Fatalf("the archive of %d is %+v: %v", id, w.Status(), err)
+		if err := disk.CommitAndSync(d); err != nil {
+			s.Fatal(err)
 		}
+		now += second
 		feed.Tick(now)
-		time.Sleep(5 * time.Millisecond)
-	}
+	})
 	return true
+}
+
+func (s *archives) startWriter(c *charter.Charter, id charter.ID) *archive.Writer {
+	return archive.Start(archive.Config{
+		Dir: filepath.Join(s.dir, c.Member(id).Name), Checker: charter.NewChecker(c), Signer: charter.NewSigner(c, chartertest.KeyOf(c, id)), Logger: slog.New(slog.DiscardHandler),
+	})
+}
+
+// flush ticks a writer's feed until the archive lacks nothing.
+func (s *archives) flush(w *archive.Writer, tick func()) {
+	for began := time.Now(); time.Since(began) < w.Status().Lag; time.Sleep(5 * time.Millisecond) {
+		if tick(); w.Status().Failure != "" || time.Since(began) > 2*time.Minute {
+			s.Fatalf("the archive is %+v", w.Status())
+		}
+	}
 }
 
 // rebuild returns the disk that `archive rebuild` makes for a server from all the archives.
@@ -260,5 +273,31 @@ func TestATransactionThatOnlyReadsOutlastsARecovery(t *testing.T) {
 		if s.await("it has ended", time.Minute, func() bool { return result != nil || failure != nil }); failure != nil || string(result.Effects[0].Value) != "old" {
 			s.Fatalf("it gives %+v, %v", result, failure)
 		}
+	})
+}
+
+// H3445. The server has run in a successor that the firms then propose again.
+func TestAnArchiveGoesOnAfterAnAbandonedSuccessor(t *testing.T) {
+	play(t, sim.Setting{}, func(scene *scene) {
+		s, q := scene.keepArchives(), &sequence{scene: scene}
+		s.write(b)
+		s.Kill(servers...)
+		left := map[charter.ID]*disk.Memory{b: s.Image(b)}
+		abandoned := q.propose(s.Charter(), nil)
+		w := s.startWriter(abandoned, b)
+		feed, now := w.Feed(s.openStore(disk.NewMemory()), nil, nil), time.Duration(0)
+		for range 3 {
+			s.flush(w, func() {
+				now += second
+				feed.Tick(now)
+			})
+		}
+		w.Close()
+		s.Found(q.propose(s.Charter(), []*backup.Manifest{s.manifest(left[b])}))
+		s.expectHistory("k", []string{"old"}, nil)
+		q.startAdopted(left)
+		s.put(alice, "k", "new")
+		s.write(b)
+		s.expectHistory("k", []string{"new", "old"}, nil)
 	})
 }

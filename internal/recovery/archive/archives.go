@@ -108,8 +108,10 @@ func (one *archive) amend(c *charter.Charter) (_ *charter.Charter, isOfUnion boo
 			isOfUnion = true // as far as anyone can tell
 			continue
 		}
-		if h.union != c.Union() {
-			return c, c.Of(h.union) != nil
+		if c.Of(h.union) == nil { // it may be of an abandoned successor
+			continue
+		} else if h.union != c.Union() {
+			return c, true
 		}
 		for _, amendment := range h.amendments {
 			if next, err := c.Amend(amendment); err == nil {

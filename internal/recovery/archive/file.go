@@ -265,12 +265,22 @@ func readHead(path string, c *charter.Charter) (*signedHead, error) {
 		return h, nil
 	}
 	switch own := c.Of(h.union); {
+	case own == nil && c.Predecessor() != nil && h.isSignedIn(c, b[f.headLength:]):
+		return nil, fmt.Errorf("%w %s: the firms have abandoned that, or this charter is not their newest", errRival, h.union.Short())
 	case own == nil:
 		return nil, fmt.Errorf("it is from union %s, but the charter is of union %s", h.union.Short(), c.Union().Short())
-	case !own.Is(h.server, charter.Server) || !own.Member(h.server).Key.Verify(keys.ForArchive, h.union, h.hash, keys.Signature(b[f.headLength:])):
+	case !h.isSignedIn(own, b[f.headLength:]):
 		return nil, errors.New("it has changed since its server signed it, or the charter lacks that server")
 	}
 	return h, nil
+}
+
+// errRival is for a file that a server has made in a successor union which the charter lacks.
+var errRival = errors.New("its server has made it in the successor union")
+
+// isSignedIn reports whether a signature is by the key that a charter has for the head's server.
+func (h *signedHead) isSignedIn(c *charter.Charter, signature []byte) bool {
+	return c.Is(h.server, charter.Server) && c.Member(h.server).Key.Verify(keys.ForArchive, h.union, h.hash, keys.Signature(signature))
 }
 
 // A stored block is one in a file.

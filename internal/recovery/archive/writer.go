@@ -319,6 +319,9 @@ func (t *tail) load(v volume, c *charter.Charter, name string) error {
 	isWhole := true
 	for i, place := range places {
 		h, damage := readHead(v.file(place), c)
+		if errors.Is(damage, errRival) { // the server was started too soon
+			return nil
+		}
 		if isWhole = isWhole && place == i && damage == nil && !h.isMisfit; damage != nil {
 			if h, _ := readHead(v.file(place), nil); h != nil && c.Of(h.union) == nil && place == 0 && isSameUnion(v, h.union) {
 				return errors.New("it is the archive of another union: give this server a directory of its own")
