@@ -127,11 +127,14 @@ var alwaysInCI = []string{"power-cut-small", "amnesia-old", "two-wipes", "wrong-
 // knownToBreak names those that break a promise by an open bug, which docs/known-issues.md lists. -ci leaves them out.
 var knownToBreak = []string{"pay-overload", "firm-returns"}
 
+// needQuiet names those that judge how far archives lag, which a crowded machine decides. -ci leaves them out too.
+var needQuiet = []string{"archive-shards", "archive-union", "archive-union-wide"}
+
 // shareForCI returns the scenarios that are always played, and so many others as the seed draws. They keep their order.
 func shareForCI(all []scenario, seed uint64, others int) []scenario {
 	var rest []string
 	for _, s := range all {
-		if !slices.Contains(alwaysInCI, s.name) && !slices.Contains(knownToBreak, s.name) {
+		if !slices.Contains(slices.Concat(alwaysInCI, knownToBreak, needQuiet), s.name) {
 			rest = append(rest, s.name)
 		}
 	}

@@ -19,7 +19,7 @@ func TestCIsSharesCoverEveryScenario(t *testing.T) {
 	}
 	for _, s := range all {
 		times := played[s.name]
-		if (times == 0) != slices.Contains(knownToBreak, s.name) || (times == seeds) != slices.Contains(alwaysInCI, s.name) {
+		if (times == 0) != slices.Contains(slices.Concat(knownToBreak, needQuiet), s.name) || (times == seeds) != slices.Contains(alwaysInCI, s.name) {
 			t.Errorf("%s is played by %d of %d seeds", s.name, times, seeds)
 		}
 	}
