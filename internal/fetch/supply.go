@@ -38,7 +38,14 @@ func IsBulk(w *frame.Want) bool {
 
 // SupplyFrom is [Supply] for a bulk want, on any goroutine. It returns nil if the copy itself may have more to give.
 func SupplyFrom(shadow *store.Shadow, w *frame.Want) (s *frame.Supply) {
-	if !shadow.Use(func(c *store.Copy) { s = Supply(c, w) }) {
+	supply := func(c *store.Copy) {
+		if s = Refuse(w); w.Need == frame.NeedRecords {
+			s.Bytes = c.SupplyAtLength(w.Bytes)
+		} else {
+			s = Supply(c, w)
+		}
+	}
+	if !shadow.Use(supply) {
 		return nil
 	}
 	return s

@@ -19,6 +19,9 @@ func Rebuild(d disk.Disk, a *archive.Archives, self charter.ID, shards []charter
 	if err != nil {
 		return nil, err
 	}
+	if !a.Charter().AwaitsUpgrade() {
+		s.Upgrade()
+	}
 	rows, err := openRows(d, checker, self)
 	if err != nil {
 		return nil, err

@@ -14,7 +14,11 @@ func (n *Node) renewHints() {
 	if r := n.store.BeginRenewal(); r != nil {
 		n.setup.Go(loop.Disk, func() func() {
 			r.Read()
-			return func() { n.store.EndRenewal(r) }
+			return func() {
+				if shard, isOver := n.store.EndRenewal(r); isOver {
+					n.setup.Logger.Debug("the hints of a copy are renewed", "shard", shard, "copies-left", n.store.Renewing())
+				}
+			}
 		})
 	}
 }

@@ -100,7 +100,6 @@ func (s *Store) Upgrade() {
 	}
 	s.hasEarlierFormat = false
 	s.disk.Set([]byte{rowFormat}, []byte(Format))
-	s.disk.View().Close() // so that renewals see all that has no hints
 	for _, c := range s.copies {
 		if !c.stored.ref.IsEmpty() {
 			c.setRenewal(&renewalPass{withRecords: true})

@@ -27,6 +27,9 @@ func (s source) Load(ref trie.Ref) (*trie.Node, error) {
 		return n, nil
 	}
 	n := decodeNode(s.getAt(rowNode, ref.Place, disk.Hint(ref.Hint)), ref.Hash)
+	if n == nil && ref.Hint != 0 {
+		n = decodeNode(s.get(rowNode, ref.Place), ref.Hash)
+	}
 	if n == nil {
 		s.damaged("a node of the trie")
 		return nil, s.store.err

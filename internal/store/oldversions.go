@@ -99,7 +99,7 @@ func (c *Copy) HasVersionsThrough(index uint64) bool {
 	return c.ran.Index >= max(index, 1) && !c.diverged && c.VersionsWant() == nil
 }
 
-// A stint is as much of the chain as one reply has. Supplier and taker count it alike.
+// A stint is as much of the chain as one reply has. Supplier and taker count it alike. But a supplier may stop after maxWanted steps.
 type stint struct{ steps, replaced, bytes int }
 
 func (s *stint) add(v *reference.Version, row versionRow) {
@@ -115,11 +115,11 @@ func (s *stint) isOver() bool {
 }
 
 // supplyVersions first follows the chain, whose rows lie together. What those replaced lies all over the disk.
-func (c *Copy) supplyVersions(out *reply, w versionsWant) {
+func (c *Copy) supplyVersions(out *reply, w versionsWant, steps int) {
 	var replaced []reference.Link
 	var hasExpired []bool
 	chain := lookBack{Copy: c}
-	for s := new(stint); !s.isOver() && w.isOpen(); {
+	for s := new(stint); !s.isOver() && w.isOpen() && s.steps < steps; {
 		v, row := chain.version(w.from)
 		if v == nil {
 			c.store.hasMissed = true
@@ -160,7 +160,7 @@ func (c *Copy) VersionsTake(reply []byte) error {
 	}
 	replaced.flush()
 	c.keepGap(w)
-	return cmp.Or(c.store.err, p.verdict(s.isOver() || !w.isOpen()))
+	return cmp.Or(c.store.err, p.verdict(s.isOver() || s.steps >= maxWanted || !w.isOpen()))
 }
 
 // takeReplaced stores a version that was replaced, if there was one, and reports whether the reply has it.

@@ -3,6 +3,7 @@ package store_test
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/internal/store"
 )
@@ -70,5 +71,30 @@ func TestASupplierGivesNoMoreThanAPortionAtOnce(t *testing.T) {
 	whole := append(supplier.Final().Checkpoint.Append([]byte{'W'}), 1, 0, 0) // the root's path, and no link
 	if reply := supplier.Supply(whole); string(reply) != "\x01" {
 		t.Errorf("the whole shard is wanted, and %d bytes are given", len(reply))
+	}
+}
+
+func TestAShadowFollowsTheChainInLongStretches(t *testing.T) {
+	t.Parallel()
+	u := newTruth()
+	u.put(0, 3000, 20)
+	u.add(time.Hour / 2)
+	u.put(2900, 6000, 20)
+	supplier := u.newServer().follow(u.last())
+	for range 2 { // the second supplier has filled, so its rows are in no order
+		supplier.commit()
+		s := u.newServer()
+		s.FillTo(supplier.Final())
+		s.fill(supplier)
+		wants := 0
+		for want := s.VersionsWant(); want != nil; want = s.VersionsWant() {
+			if wants++; !supplier.Shadow().Use(func(c *store.Copy) { orPanic(s.VersionsTake(c.SupplyAtLength(want))) }) {
+				t.Fatal("the shadow has missed something")
+			}
+		}
+		if s.checkHistories(t, 0); wants > 3 {
+			t.Errorf("it took %d wants", wants)
+		}
+		supplier = s
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/trie"
@@ -56,6 +57,7 @@ func (c *Copy) loadRenewal() {
 func (c *Copy) setRenewal(p *renewalPass) {
 	if c.stale.nodes = 0; p == nil {
 		c.store.disk.Delete(c.prefix(rowRenewal))
+		c.isViewed = false
 	} else {
 		c.store.disk.Set(c.prefix(rowRenewal), wire.AppendBool(p.from[:], p.withRecords))
 	}
@@ -90,8 +92,13 @@ func (s *Store) BeginRenewal() *Renewal {
 		return nil
 	}
 	c := s.nextToRenew()
-	if c == nil {
+	if c == nil || !c.isViewed && c.isChanged {
 		return nil
+	}
+	// An older view could show a copy that has since been deleted, whose rows had the same numbers as this one's.
+	if !c.isViewed {
+		s.disk.View().Close()
+		c.isViewed = true
 	}
 	if c.renewal == nil {
 		c.setRenewal(&renewalPass{withRecords: c.hasStaleRecords()})
@@ -184,12 +191,12 @@ func (r *Renewal) findRecords(c *Copy) {
 	}
 }
 
-// EndRenewal writes what a step has found.
-func (s *Store) EndRenewal(r *Renewal) {
+// EndRenewal writes what a step has found, and reports whether that has ended a shard's pass.
+func (s *Store) EndRenewal(r *Renewal) (_ charter.Shard, isOver bool) {
 	s.isRenewing = false
 	c := r.copy
 	if mayBeFreed := c.life != r.life || c.oldest > r.index; mayBeFreed || s.err != nil {
-		return
+		return c.shard, false
 	}
 	children := make([][]int, len(r.loaded))
 	for i, l := range r.loaded {
@@ -215,6 +222,7 @@ func (s *Store) EndRenewal(r *Renewal) {
 		}
 	}
 	c.setRenewal(r.next)
+	return c.shard, r.next == nil
 }
 
 // write writes what has changed of a subtree, so that a branch lies beside its leaves. It reports whether the subtree's own hint has changed.

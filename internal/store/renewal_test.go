@@ -115,6 +115,7 @@ func TestTheEarlierFormatIsConvertedAmidWritesAndPowerCuts(t *testing.T) {
 		m.boot(u)
 		m.runAll()
 		m.follow(u.last()).checkCheckpoint(t, m.Final().Checkpoint)
+		m.commit()
 	}
 	if format := must(m.disk.Get([]byte{'x'})); steps < 5 || string(format) != store.Format {
 		t.Errorf("after %d steps the disk has %s", steps, format)
@@ -193,5 +194,34 @@ func TestNodesThatHaveMovedAreFoundAgainWithNoRecordRead(t *testing.T) {
 	}
 	if stale := m.getAllCold(t, keys); stale > 0 {
 		t.Errorf("%d hints are still stale", stale)
+	}
+}
+
+// A deleted copy's rows had the same numbers, and the disk's older views still show them.
+func TestARenewalTakesNoAddressFromADeletedCopy(t *testing.T) {
+	t.Parallel()
+	const keys = 300
+	u := newTruth()
+	u.put(0, keys, 50)
+	supplier, m := u.newServer().follow(u.last()), newMachine(t, u)
+	m.FillTo(supplier.Final()) // which gives out the slots in another order
+	m.fetch(supplier)
+	m.commit()
+	m.disk.View().Close()
+	m.Delete()
+	m.follow(u.last()).store.Upgrade()
+	for range 2 {
+		m.renew(func() {})
+		m.commit()
+	}
+	if m.store.Renewing() > 0 {
+		t.Fatal("the renewal has not ended")
+	}
+	u.put(0, keys/2, 60)
+	u.add(2 * history)
+	m.follow(u.last()).tidy()
+	m.checkHistories(t, forEver)
+	if stale := m.getAllCold(t, keys); stale > 0 {
+		t.Errorf("%d hints are stale", stale)
 	}
 }

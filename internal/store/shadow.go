@@ -23,7 +23,7 @@ func (c *Copy) Shadow() *Shadow {
 	return &Shadow{&Copy{store: s, shard: c.shard, state: state{line: slices.Clone(c.line), oldest: c.oldest, fetchedClock: c.fetchedClock}}, view}
 }
 
-// Use calls supply, which may call only [Copy.Supply] and [Copy.Find]. It reports whether those found all that they
+// Use calls supply, which may call only [Copy.Supply], [Copy.SupplyAtLength] and [Copy.Find]. It reports whether those found all that they
 // looked for. If not, the copy itself may have more. Call it once, on any goroutine.
 func (s *Shadow) Use(supply func(*Copy)) (isComplete bool) {
 	defer s.view.Close()

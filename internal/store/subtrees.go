@@ -47,8 +47,9 @@ func (c *Copy) loadLevel(level []loadedNode, withLeaves bool) {
 	}
 	c.store.fail(disk.GetAllAt(c.store.disk, keys, hints, func(i int, row []byte) bool {
 		l := wanted[i]
-		l.Node, l.hint = decodeNode(slices.Clone(row), l.ref.Hash), hints[i]
-		c.store.hasMissed = c.store.hasMissed || l.Node == nil
+		if l.Node, l.hint = decodeNode(slices.Clone(row), l.ref.Hash), hints[i]; l.Node == nil {
+			l.hint, c.store.hasMissed = 0, true
+		}
 		return true
 	}))
 	hints, err := disk.Locate(c.store.disk, leafKeys)

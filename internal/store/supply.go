@@ -79,17 +79,22 @@ func (w *recordsWant) read(r *wire.Reader) {
 }
 
 // Supply answers another server's [Copy.FillWant] or [Copy.VersionsWant]. It applies no access rules.
-func (c *Copy) Supply(want []byte) []byte {
+func (c *Copy) Supply(want []byte) []byte { return c.answer(want, maxWanted) }
+
+// SupplyAtLength is [Copy.Supply] for a goroutine on which nothing else waits. It gives more old versions at a time.
+func (c *Copy) SupplyAtLength(want []byte) []byte { return c.answer(want, maxSteps) }
+
+func (c *Copy) answer(want []byte, steps int) []byte {
 	out := replies.Get().(*reply)
 	defer replies.Put(out)
-	if *out = append((*out)[:0], 1); !c.supply(out, want) {
+	if *out = append((*out)[:0], 1); !c.supply(out, want, steps) {
 		c.store.hasMissed = true
 		return reply{0}
 	}
 	return bytes.Clone(*out)
 }
 
-func (c *Copy) supply(out *reply, want []byte) (has bool) {
+func (c *Copy) supply(out *reply, want []byte, steps int) (has bool) {
 	r := wire.NewReader(want)
 	switch r.Byte() {
 	case wantWhole:
@@ -115,7 +120,7 @@ func (c *Copy) supply(out *reply, want []byte) (has bool) {
 		var w versionsWant
 		w.read(r)
 		if r.Done() == nil {
-			c.supplyVersions(out, w)
+			c.supplyVersions(out, w, steps)
 			return true
 		}
 	}
