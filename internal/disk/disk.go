@@ -51,6 +51,8 @@ type Disk interface {
 	Older() View
 	// ReadsWait reports whether reads have lately had to wait for the device.
 	ReadsWait() bool
+	// IsBehind reports whether writes come faster than the index takes them. If that goes on, syncs will wait.
+	IsBehind() bool
 	// Close drops the pending writes. Views must be closed, and every synced
 	// that was called must have returned.
 	Close() error

@@ -44,3 +44,21 @@ func TestASlowDiskIsNoticedAndReadOnSeveralGoroutines(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskIsBehindOnlyWhileItsIndexLags(t *testing.T) {
+	d := got(Open(testDir, tiny(vfs.NewMem()))).(*fileDisk)
+	close(d.stopped) // so that nothing enters the index
+	<-d.maintained
+	for i := range uint64(maxLayers / 2) {
+		if d.IsBehind() != (i > maxLayers/4) {
+			t.Errorf("with %d layers waiting, behind is %t", i, d.IsBehind())
+		}
+		d.Set(logKey(i), nil)
+		flush(d)
+		d.View().Close()
+	}
+	if orPanic(d.catchUp()); d.IsBehind() {
+		t.Error("it is still behind")
+	}
+	orPanic(d.closeFiles())
+}

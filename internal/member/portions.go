@@ -23,7 +23,7 @@ type portions struct {
 // fetchPortions follows each step that has left a fill's own fetch under way.
 func (f *filler) fetchPortions() {
 	m, p := f.m, &f.portions
-	for m.srv.Fetches.HasRoomToSpare(m.srv.Now()) {
+	for m.srv.Fetches.HasRoomToSpare(m.srv.Now()) && m.copy.MayFetch() {
 		from, ok := f.portionSource()
 		i := slices.IndexFunc(p.fetchers, func(f *fetch.Fetcher) bool { return !f.IsBusy() })
 		if !ok || i < 0 && len(p.fetchers) == mostPortions {
