@@ -106,6 +106,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [salvage.md](salvage.md): a late disk's writes go into a file, and why the copy still waits for others to hold the shard (L3323, H462).
 - [the-archive.md](the-archive.md): a file a second, how any receipt proves a version and shows no other, and `revert`.
 - [one-recovery.md](one-recovery.md): a model of fencing a shard before a final decision, why that was not built, and what was taken from it.
+- [restoring-from-archives.md](restoring-from-archives.md): which restores count against an archive, the span in doubt, and what real processes and a thousand sequences found.
 - [one-rule-for-disks.md](one-rule-for-disks.md): why the servers that a `recover` names ask every server, and judge by the commands' rule.
 - [amending-through-the-council.md](amending-through-the-council.md): a signed amendment stays pending until `charter publish` has it certified.
 - [replacing-every-member.md](replacing-every-member.md): every server and councillor is replaced under payments, a watch and exports, also on narrow links.

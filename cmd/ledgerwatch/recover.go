@@ -75,7 +75,8 @@ func disksCommand() *cobra.Command {
 		Long: `Ask every server what it has of each shard that does not serve, check the receipts that they
 show, and list the disks, the newest first. Then print the amendment, if any is needed.
 
-First start each server that you can, on its newest disk or backup, or else on an empty one.`,
+First start each server that you can, on its newest disk, on one from "archive rebuild", on a backup,
+or else on an empty one. It also says from when the writes of each restored shard are in doubt.`,
 	}
 	gone := cmd.Flags().StringSlice("gone", nil, "the `SERVERS` that will never return with their disks, with commas between them")
 	return visiting(cmd, func(v *visit, ctx context.Context) error { return v.rankDisks(ctx, *gone) })
@@ -162,7 +163,7 @@ func describePassedOver(servers []string) string {
 }
 
 func describeNeeded(path, amendment string) string {
-	return fmt.Sprintf("If no newer disk or backup can be started, the firms must sign this:\n  ledgerwatch charter amend %s %s\n", path, amendment)
+	return fmt.Sprintf("If no newer disk, archive or backup can be started, the firms must sign this:\n  ledgerwatch charter amend %s %s\n", path, amendment)
 }
 
 func discardCommand() *cobra.Command {

@@ -143,7 +143,7 @@ func (v *survey) diagnose(h *ShardStatus) (Cause, string) {
 	case len(frozen) > 0:
 		return Frozen, fmt.Sprintf("the copies at %s have final writes that its ledger may lack, and will be salvaged: only if this lasts for minutes, see their logs, back up those disks, and run `ledgerwatch discard` on them, one server at a time", v.names(frozen))
 	case len(lost) >= 2:
-		return DisksLost, fmt.Sprintf("%s have empty or old disks: start them on their newest disks or backups; if that does not help, have the firms sign the `recover` that `ledgerwatch charter disks` prints", v.names(lost))
+		return DisksLost, fmt.Sprintf("%s have empty or old disks: start them on their newest disks, archives or backups; if that does not help, have the firms sign the `recover` that `ledgerwatch charter disks` prints", v.names(lost))
 	case len(closers) < 2:
 		return MembersAway, fmt.Sprintf("it needs two members that have their disks, and there is no answer from %s: start or reconnect %d of those; "+
 			"only if they are gone for good, have the firms sign the `recover` that `ledgerwatch charter disks --gone` prints", v.names(away), 2-len(closers))
@@ -163,7 +163,7 @@ func (v *survey) diagnose(h *ShardStatus) (Cause, string) {
 		}
 		return CutOff, reason
 	case v.hasOnlyStandIns(h):
-		return Filling, fmt.Sprintf("none of %s has its records: if that lasts, start each server on its newest disk or backup, and see whether `ledgerwatch charter disks` prints a `recover`",
+		return Filling, fmt.Sprintf("none of %s has its records: if that lasts, start each server on its newest disk, archive or backup, and see whether `ledgerwatch charter disks` prints a `recover`",
 			v.names(closers))
 	case len(without(closers, h.StandIns)) < 2 && len(h.Filling) > 0:
 		return Filling, fmt.Sprintf("it needs two servers that have its records, and waits for %s to fetch them: nothing need be done", v.names(h.Filling))
