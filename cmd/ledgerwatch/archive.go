@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/recovery/archive"
+	"quayside.example/ledgerwatch/internal/recovery/backup"
 )
 
 func archiveCommand() *cobra.Command {

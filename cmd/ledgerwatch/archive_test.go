@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/recovery/backup"
 	"quayside.example/ledgerwatch/internal/transfer"
 )
 

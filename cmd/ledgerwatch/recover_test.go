@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/backup"
+	"quayside.example/ledgerwatch/internal/recovery/backup"
 )
 
 // L2023: anyone can publish what the firms have signed, so each way to sign or publish must ask the servers first.

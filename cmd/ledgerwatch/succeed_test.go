@@ -12,8 +12,8 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
-	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/recovery/backup"
 )
 
 func TestSlipsInASuccessionLoseNothing(t *testing.T) {

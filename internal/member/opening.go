@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/ranking"
+	"quayside.example/ledgerwatch/internal/recovery/ranking"
 )
 
 // The council may certify a restore long after it was signed, and nobody can recall a proposal. But an era has cost nothing until it serves.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/ranking"
+	"quayside.example/ledgerwatch/internal/recovery/ranking"
 )
 
 // Advice is what the firms should sign to recover the shards that nothing else can help.

@@ -16,10 +16,10 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/client"
-	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/council"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab"
+	"quayside.example/ledgerwatch/internal/recovery/backup"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/reference"
 )

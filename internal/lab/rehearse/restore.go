@@ -12,10 +12,10 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
-	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/history"
+	"quayside.example/ledgerwatch/internal/recovery/backup"
 )
 
 // uncopied is a server whose copy is lost too.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/ranking"
+	"quayside.example/ledgerwatch/internal/recovery/ranking"
 )
 
 // The charter says which restores the firms have signed, and not which took effect: the members may have closed their epoch after all,

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"quayside.example/ledgerwatch/internal/ranking"
+	"quayside.example/ledgerwatch/internal/recovery/ranking"
 	"quayside.example/ledgerwatch/reference"
 )
 

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"quayside.example/ledgerwatch/internal/backup"
+	"quayside.example/ledgerwatch/internal/recovery/backup"
 )
 
 // L2242

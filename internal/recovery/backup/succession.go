@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/ranking"
+	"quayside.example/ledgerwatch/internal/recovery/ranking"
 )
 
 // A Plan is a succession for the firms to sign, and what that means for each shard.
