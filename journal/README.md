@@ -541,7 +541,7 @@ The manual lists [those that are open](../docs/known-issues.md).
 - [bug-h1560-refusals-fill-a-gateway.md](bug-h1560-refusals-fill-a-gateway.md): a gateway on one processor spent it on refusals.
 - [bug-h1561-refusals-after-a-freeze.md](bug-h1561-refusals-after-a-freeze.md): a slow spell on nearly full machines was taken for an overload.
 - [bug-h3240-a-pile-taken-for-a-flood.md](bug-h3240-a-pile-taken-for-a-flood.md): what a paused client read afterwards counted as new demand.
-- [bug-h3242-late-refusals.md](bug-h3242-late-refusals.md): open; as an overload begins, some refusals take seconds. *Partly superseded.*
+- [bug-h3242-late-refusals.md](bug-h3242-late-refusals.md): open; as an overload begins, some refusals take seconds.
 - [bug-h3241-a-stall-taken-for-an-old-charter.md](bug-h3241-a-stall-taken-for-an-old-charter.md): followers complained of honest leaders after a stall.
 - [bug-h2111-one-impatient-call.md](bug-h2111-one-impatient-call.md): one impatient call has hundreds of patient ones refused.
 - [bug-h3220-overlapping-locks.md](bug-h3220-overlapping-locks.md): a reader could keep a shared lock for ever.

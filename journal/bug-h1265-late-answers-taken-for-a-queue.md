@@ -1,6 +1,6 @@
 # H1265: late answers were taken for a queue
 
-> **Partly superseded** by [one-scheduler.md](one-scheduler.md): servers now give credit, which has replaced the overdraft and the steady delay.
+> **Partly superseded** by [one-scheduler.md](one-scheduler.md): servers now give credit, with which a steady delay counts however long it is.
 
 **Found by** [a test of starved machines](going-home.md).
 

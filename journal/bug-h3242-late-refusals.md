@@ -1,6 +1,6 @@
 # H3242 and H3369: as an overload begins, some refusals take seconds
 
-> **Partly superseded** by [one-scheduler.md](one-scheduler.md): the newest calls are now shed, and not the oldest. Open for mild overloads.
+> **Current.** Lessened for floods. Open where capacity falls.
 
 **Found by** measuring [the rule of demand](overload-is-demand.md), and by an independent, model-run test of floods (H3369).
 

@@ -28,7 +28,7 @@ and frames waited 200 to 300 ms for it. Shards went on stopping at the pace at w
 | Supplied entries have their signatures checked in a batch | They were 23% of a returning server's time. The gain was not measured apart |
 
 **H1261.** A window holds what is answered in 250 ms. On starved machines every answer takes longer than that, with no queue at all, so each window closed to a dozen calls, and the busiest shards refused.
-Sixteen servers on two cores refused 6% of 8,000 calls a second, and a minute later served 19,800 of 48,000. Now windows that are not full lend room to those that are.
+Sixteen servers on two cores refused 6% of 8,000 calls a second, and a minute later served 19,800 of 48,000. Now windows that are not full [lend room](../internal/window/overdraft.go) to those that are.
 At first all windows lent, which made a real queue longer than two old tests allow. Side by side, at 5,000 a second, that first version refused 476 calls where the old code refused 2,556. At higher rates the runs showed no difference.
 
 **H1262.** Each shard found out about an overload by itself, by keeping a call waiting for a second. Now a line-up's shards learn it from each other. And a direct read that must take the ordered path goes first there, where it used to be refused after costing three answers.

@@ -29,7 +29,7 @@ func (s *Session) seat(h *shard, isOverloaded bool) {
 		servers[i] = seat.Server
 	}
 	if s.lineups[servers] == nil {
-		s.lineups[servers] = &lineup{servers: servers, window: window.New(clientWindow)}
+		s.lineups[servers] = &lineup{servers: servers, window: s.overdraft.New(clientWindow)}
 	}
 	old := h.lineup
 	h.lineup, h.isWaiting = s.lineups[servers], false
@@ -49,16 +49,16 @@ func (s *Session) seat(h *shard, isOverloaded bool) {
 const fewCalls = window.FewCalls
 
 // hasRoom reports whether a call may leave. A shard may always have one in flight, so that others which have stalled cannot shut it out.
-func (s *Session) hasRoom(l *lineup, c *call) bool {
-	return l.window.Room() > 0 || c.shard.inFlight == 0 || s.underWay*weight(c) <= fewCalls
+func (s *Session) hasRoom(l *lineup, c *call, now time.Duration) bool {
+	return l.window.Room() > 0 || c.shard.inFlight == 0 || s.underWay*weight(c) <= fewCalls || !c.shard.flow.isSlow() && c.turnedAway == 0 && s.overdraft.Allows(weight(c), now)
 }
 
-// mostInFlight bounds the weight of one shard's calls, however wide the window is.
+// mostInFlight bounds the weight of a slow shard's calls, however wide the window is. Any other has at most a burst.
 const mostInFlight = 4096
 
 // isHeld reports whether a shard is to be sent nothing, whatever room its line-up has.
 func (h *shard) isHeld(now time.Duration) bool {
-	return h.gap != nil || now < h.pausedUntil || h.inFlight >= mostInFlight || h.inFlight >= clientWindow.Burst && !h.flow.isAtWork(now) || h.inFlight > 0 && h.probes > 0 && h.calls[resending].first == nil
+	return h.gap != nil || now < h.pausedUntil || h.inFlight >= mostInFlight || h.inFlight >= clientWindow.Burst && !h.flow.isSlowButAtWork(now) || h.inFlight > 0 && h.probes > 0 && h.calls[resending].first == nil
 }
 
 // queue returns the weight that waits for room, and for how much of the flow the first of it has.
@@ -100,6 +100,10 @@ func (f *flow) gap() time.Duration { return max(flowGap, 2*f.took) }
 
 func (f *flow) isAtWork(now time.Duration) bool { return f.last != 0 && now-f.last <= f.gap() }
 
+func (f *flow) isSlowButAtWork(now time.Duration) bool {
+	return f.took >= clientWindow.Target && f.isAtWork(now)
+}
+
 // isSlow reports whether the calls that have waited longest may have too little time left to be answered.
 func (f *flow) isSlow() bool { return f.lapsed || f.took > flowGap }
 
@@ -117,37 +121,22 @@ func (f *flow) hasOutlasted(startedAt, deadline time.Duration) bool {
 	return waited >= window.MayWait(deadline-startedAt, f.took) || waited >= f.took && deadline-f.last <= f.took+f.took/8
 }
 
-// shed refuses the calls that should not have been admitted, and have surely had no effect. If a queue has more than it can serve in time,
-// those are the newest, whose callers then hear at once. An old one goes only when it is too late to send it.
-func (s *Session) shed(h *shard) {
-	if h.queued == 0 {
-		return
+// hasKeptTooLong is the quicker to say so in an overload, which lets in calls that there is no room for until it is found, and in its stalls.
+func (h *shard) hasKeptTooLong(c *call) bool {
+	if h.backlog.IsOverloaded() && h.flow.last-c.startedAt >= window.MayWaitInOverload(c.deadline-c.startedAt) {
+		return true
 	}
-	for _, state := range [...]state{newRead, newWrite, resending, queuedTxn} {
-		for c := range h.calls[state].all {
-			if c.inDoubt() || !h.flow.hasOutlasted(c.startedAt, c.deadline) {
+	return h.flow.hasOutlasted(c.startedAt, c.deadline)
+}
+
+// shed refuses the oldest calls, if they should not have been admitted and have surely had no effect.
+func (s *Session) shed(h *shard) {
+	for _, waiting := range [...]state{newRead, newWrite, resending, queuedTxn} {
+		for c := range h.calls[waiting].all {
+			if c.inDoubt() || !h.hasKeptTooLong(c) {
 				break
 			}
-			s.giveUp(c, ErrOverloaded, whyShed)
+			s.giveUp(c, ErrOverloaded, "it is sent more than it can answer")
 		}
 	}
-	for c := h.newestWaiting(); c != nil && !c.inDoubt() && !h.keeps(c); c = h.newestWaiting() {
-		s.giveUp(c, ErrOverloaded, whyShed)
-	}
-}
-
-const whyShed = "it is sent more than it can answer"
-
-func (h *shard) newestWaiting() (newest *call) {
-	for _, state := range [...]state{newRead, newWrite, queuedTxn} {
-		if c := h.calls[state].last; c != nil && (newest == nil || c.startedAt > newest.startedAt) {
-			newest = c
-		}
-	}
-	return newest
-}
-
-func (h *shard) keeps(last *call) bool {
-	waiting, waited := h.queue()
-	return h.backlog.Keeps(waiting, waited, h.flow.last-last.startedAt, last.deadline-last.startedAt)
 }

@@ -2,7 +2,6 @@ package window
 
 import (
 	"cmp"
-	"slices"
 	"time"
 )
 
@@ -19,10 +18,9 @@ type Backlog struct {
 	// standsFor is how long a long queue may fail to shrink, under a demand that was carried before. It is 5 s if it is 0.
 	standsFor time.Duration
 
-	rate     float64    // a second: about the most that has lately been served
-	recent   [3]float64 // what the last periods have served in a second
-	drift    float64    // from -1 to 1: how much more has lately come than was served
-	excess   float64    // how fast the last period raised the pressure, if the queue was long
+	rate     float64 // a second: about the most that has lately been served
+	drift    float64 // from -1 to 1: how much more has lately come than was served
+	excess   float64 // how fast the last period raised the pressure, if the queue was long
 	pressure time.Duration
 	cameAt   time.Duration
 	// So many calls of a silence may still come, until some time.
@@ -48,6 +46,8 @@ const (
 	// So a flood is an overload after half a second, and no single burst is one. While the queue is short, it falls by relief.
 	mostExcess, relief     = 2, 0.5
 	overload, mostPressure = time.Second, 1300 * time.Millisecond
+	// What a flood of three times the rate has left by then is served in floodDrainsIn.
+	floodDrainsIn = 1500 * time.Millisecond
 	// No one period shows an overload, however long answers take.
 	mostRise = overload * 3 / 4
 	// A queue counts as long if more than one call in manyLate finds it so.
@@ -67,6 +67,11 @@ const (
 // MayWait returns how much of its time a call may spend in a queue, if its answer will take about so long after that.
 func MayWait(timeout, latency time.Duration) time.Duration {
 	return timeout - min(max(3*latency, timeout/4), timeout/2)
+}
+
+// MayWaitInOverload is for a call that has joined a queue before an overload was found.
+func MayWaitInOverload(timeout time.Duration) time.Duration {
+	return min(max(floodDrainsIn, timeout/10), timeout/4)
 }
 
 // Came counts a call of some weight that finds so many waiting, of which the first has waited for so long.
@@ -115,12 +120,10 @@ func (b *Backlog) Served(n int, took, now time.Duration) {
 func (b *Backlog) reckon(seconds float64, countsFor time.Duration) {
 	demand, service := float64(b.period.came)/seconds, float64(b.period.served)/seconds
 	b.rate = max(service, b.rate+float64(countsFor)/float64(fallsIn)*(service-b.rate))
-	copy(b.recent[1:], b.recent[:])
-	b.recent[0] = service
 	b.drift += driftWeight * ((demand-service)/max(demand, service) - b.drift)
 	b.excess = 0
 	if b.drift >= shrinkingDrift {
-		least := max(demand/(slices.Max(b.recent[:])+spareRate)-1, 1) * float64(overload) / float64(cmp.Or(b.standsFor, usuallyStandsFor))
+		least := float64(overload) / float64(cmp.Or(b.standsFor, usuallyStandsFor))
 		b.excess = min(max(demand/(b.rate+spareRate)-1, least), mostExcess)
 	}
 	b.pressure = min(max(b.pressure+min(time.Duration(b.growth()*float64(countsFor)), mostRise), 0), mostPressure)
@@ -153,22 +156,6 @@ func (b *Backlog) isInTime(waiting int, waited, mayWait time.Duration) bool {
 	// The rate is only what has been asked for, until a queue has stood for a while. One of many may yet get the others' share.
 	isUntried := waited < mayWait/2 && (waited < 2*shortestPeriod || b.Whole != nil)
 	return isUntried || waiting <= b.servedIn(mayWait)
-}
-
-// Keeps reports whether the last of so many calls may stay, which has waited for some time. A queue keeps what it is serving in half of
-// their time, or in an overload in a quarter. A call that has waited longer than an overload takes to find is no longer refused.
-func (b *Backlog) Keeps(waiting int, firstWaited, lastWaited, timeout time.Duration) bool {
-	triedAfter, within := timeout/8*3, timeout/2 // until then it may yet get a larger share
-	if b.IsOverloaded() {
-		triedAfter, within = shortWait, timeout/4
-	}
-	return firstWaited < triedAfter || lastWaited > overload || float64(waiting) <= b.present()*within.Seconds()
-}
-
-// present returns about how many calls are being served in a second.
-func (b *Backlog) present() float64 {
-	a, c, d := b.recent[0], b.recent[1], b.recent[2]
-	return max(min(a, c), min(max(a, c), d)) + spareRate // the median, as one period may have had a stall, or a clump of answers
 }
 
 func (b *Backlog) isLonger(wait time.Duration, waiting int, waited time.Duration) bool {

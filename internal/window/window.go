@@ -7,9 +7,6 @@
 // The spare few make it fair. Senders that share a queue see the same t, and all come to the same window.
 // One that needs less than that is never held back. FAST TCP shares a link in the same way.
 //
-// Not every delay is a queue that a smaller window would shorten: the way may be long, a disk slow, or a machine full of others' work.
-// So a server gives credit while it has room for every call. The window then stays open.
-//
 // What a window holds back waits in a queue. A [Backlog] is the one rule for which calls may join such a queue, and which are refused.
 package window
 
@@ -25,14 +22,8 @@ const WeightBytes = 8 << 10
 // Weight returns what a call with so many bytes counts for.
 func Weight(bytes int) int { return 1 + bytes/WeightBytes }
 
-// Without credit, the target is so many times the quickest answer if that is longer, up to so many times the usual target.
+// Over a long way, the target is so many times what an answer takes with no queue, but at most twice the usual target.
 const timesQuickest = 3
-
-// With credit it is so many times the usual one. That still bounds a queue which no server sees, as on a narrow link.
-const timesWithCredit = 5
-
-// FewCalls cause no overload, however slow their answers are.
-const FewCalls = 64
 
 // Limits are a window's constants.
 type Limits struct {
@@ -48,7 +39,12 @@ type Window struct {
 	answered   int           // in all
 	took       time.Duration // a moving average
 	quickest   time.Duration // about what an answer takes with no queue; 0 before the first
+	way        way
+	hasCredit  bool
 	shrunkAt   time.Duration
+	overdraft  *Overdraft    // or nil
+	overdrawn  int           // its part of that
+	fullUntil  time.Duration // a call that has left before this earns none
 }
 
 // A Ticket is what a window must be told of a call when that is answered.
@@ -66,20 +62,38 @@ func (w *Window) Room() int { return w.size - w.used }
 
 // Take counts a weight as under way, until Give.
 func (w *Window) Take(weight int, now time.Duration) Ticket {
-	w.used += weight
+	if w.used += weight; w.Room() <= 0 {
+		w.fullUntil = now + overdraftTime
+	}
+	w.account()
 	return Ticket{now, w.used, w.answered}
 }
 
 // Give says that a weight is no longer under way, whether or not it was answered.
-func (w *Window) Give(weight int) { w.used -= weight }
+func (w *Window) Give(weight int) {
+	w.used -= weight
+	w.account()
+}
+
+// Credit says whether the server has had room for every call, by its last answer. A steady delay is then no queue of other senders', however long it is.
+func (w *Window) Credit(has bool) { w.hasCredit = has }
 
 // Answered learns from the time that a weight has taken. It moves the window by at most that weight, or takes away unused room.
-func (w *Window) Answered(t Ticket, weight int, hasCredit bool, now time.Duration) {
+func (w *Window) Answered(t Ticket, weight int, now time.Duration) {
+	w.way.note(t, now)
+	w.AnsweredByShortcut(t, weight, now)
+}
+
+// AnsweredByShortcut is Answered for a call that has gone only a part of the usual way.
+func (w *Window) AnsweredByShortcut(t Ticket, weight int, now time.Duration) {
 	w.answered += weight
+	if w.overdraft != nil && t.At >= w.fullUntil {
+		w.overdraft.earn(weight, now)
+	}
 	took := w.measure(t, now)
-	switch target := w.target(hasCredit); {
+	switch target := w.target(now); {
 	case t.At < w.shrunkAt:
-	case took <= target/2 || hasCredit && took <= target:
+	case took <= target/2:
 		w.size = min(max(w.size, t.ahead)+weight, t.ahead+w.limits.Burst)
 	default:
 		n := max(t.ahead, w.answered-t.answered) // answers need not come in order
@@ -89,18 +103,20 @@ func (w *Window) Answered(t Ticket, weight int, hasCredit bool, now time.Duratio
 	}
 }
 
-// target returns how long an answer may take.
-func (w *Window) target(hasCredit bool) time.Duration {
-	if hasCredit {
-		return timesWithCredit * w.limits.Target
+func (w *Window) target(now time.Duration) time.Duration {
+	way := w.way.target(now)
+	if w.hasCredit {
+		way *= 2 // so that the window opens at once
+	} else {
+		way = min(way, longestTarget*w.limits.Target)
 	}
-	return max(w.limits.Target, timesQuickest*w.quickest)
+	return max(w.limits.Target, timesQuickest*w.quickest, way)
 }
 
 // measure returns how long an answer took, or the recent average if that is less, since one slow answer is no queue.
 func (w *Window) measure(t Ticket, now time.Duration) time.Duration {
 	took := max(now-t.At, 1)
-	w.quickest = min(cmp.Or(w.quickest, w.limits.Target), took) // the first may have met a queue
+	w.quickest = min(cmp.Or(w.quickest, 2*w.limits.Target/timesQuickest), took) // the first may have met a queue
 	w.took = (3*cmp.Or(w.took, took) + took) / 4
 	return min(took, w.took)
 }

@@ -45,7 +45,7 @@ func share(roundTrip time.Duration, senders ...*sender) {
 		if now%time.Millisecond == 0 && len(queue) > 0 && now >= queue[0].At+roundTrip {
 			c := queue[0]
 			c.window.Give(1)
-			c.window.Answered(c.Ticket, 1, false, now)
+			c.window.Answered(c.Ticket, 1, now)
 			queue, c.served, c.slowest = queue[1:], c.served+1, max(c.slowest, now-c.At)
 		}
 	}
@@ -87,11 +87,11 @@ func TestSlowAnswersToFewCallsDoNotLengthenTheTarget(t *testing.T) {
 		ticket := w.Take(1, now)
 		now += time.Second
 		w.Give(1)
-		w.Answered(ticket, 1, false, now)
+		w.Answered(ticket, 1, now)
 	}
 	ticket := w.Take(100, now)
 	w.Give(100)
-	if w.Answered(ticket, 100, false, now+time.Second); w.Room() >= 100 {
+	if w.Answered(ticket, 100, now+time.Second); w.Room() >= 100 {
 		t.Errorf("100 calls took a second, and there is room for %d", w.Room())
 	}
 }

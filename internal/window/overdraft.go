@@ -1,0 +1,41 @@
+package window
+
+import "time"
+
+// An Overdraft is room that a sender's windows share: as much as those that are not full have had answered in the last overdraftTime.
+//
+// On a machine with no processor to spare every answer is late, however few calls are under way, and each window closes to its
+// spare few. That is enough for most, but the busiest would refuse calls that cost next to nothing more. In a real overload
+// all are full, and there is no overdraft.
+type Overdraft struct {
+	used            int
+	period          int64
+	earned, earning int // in the period before, and in this one
+}
+
+const overdraftTime = 250 * time.Millisecond
+
+// New returns a window that counts towards the overdraft.
+func (o *Overdraft) New(limits Limits) Window {
+	w := New(limits)
+	w.overdraft = o
+	return w
+}
+
+// Allows reports whether a weight may leave though its window is full.
+func (o *Overdraft) Allows(weight int, now time.Duration) bool {
+	return int64(now/overdraftTime) <= o.period+1 && o.used+weight <= max(o.earned, o.earning)
+}
+
+func (o *Overdraft) earn(weight int, now time.Duration) {
+	if period := int64(now / overdraftTime); period != o.period {
+		o.period, o.earned, o.earning = period, o.earning, 0
+	}
+	o.earning += weight
+}
+
+func (w *Window) account() {
+	if over := max(0, -w.Room()); w.overdraft != nil {
+		w.overdraft.used, w.overdrawn = w.overdraft.used+over-w.overdrawn, over
+	}
+}
