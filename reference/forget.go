@@ -12,20 +12,52 @@ import (
 
 // A kept is a decided transaction in the queue of those to be forgotten.
 type kept struct {
-	id       wire.Hash
+	id       wire.Hash // or, if it has a decider, the key of its record
 	deadline Time
 	revision Time            // 0 unless it was committed
 	shards   []charter.Shard // likewise
 }
 
+// recordKey returns the key of a shard's record of the transaction. From the fifth rules on, records and their queue lie in order of time.
+// So the shard works only at the two ends, and a transaction costs no more however many are kept.
+func (t *Txn) recordKey() wire.Hash {
+	if !t.HasDecider() {
+		return kindTxn.mark(t.ID())
+	}
+	const tick = 1 << 24
+	return kindTxn.inOrder(uint64(t.Deadline/tick), t.ID())
+}
+
+// keptKey returns the key under which the rules put the item with some number.
+func (m *Machine) keptKey(n uint64) wire.Hash {
+	if m.terms.Rules() < charter.FifthRules {
+		return kindKept.numbered(n)
+	}
+	return kindKept.inOrder(n, kindKept.numbered(n))
+}
+
+// findKept reads an item of the queue by get. Earlier rules may have put it there.
+func (m *Machine) findKept(n uint64, get func(wire.Hash) []byte) (key wire.Hash, k kept) {
+	key = m.keptKey(n)
+	value := get(key)
+	if len(value) == 0 {
+		key = kindKept.numbered(n)
+		value = get(key)
+	}
+	return key, m.parseKept(value)
+}
+
 func (m *Machine) keep(t *turn) {
 	var buf [128]byte
 	id := t.Txn.ID()
+	if t.Txn.HasDecider() {
+		id = t.Txn.recordKey()
+	}
 	b := wire.AppendUint(append(buf[:0], id[:]...), t.Txn.Deadline)
 	if t.State == Committed {
 		b = appendShards(wire.AppendUint(b, t.Revision), t.shards)
 	}
-	m.state.setLong(kindKept.numbered(m.header.kept.next), b)
+	m.state.setLong(m.keptKey(m.header.kept.next), b)
 	m.header.kept.next++
 }
 
@@ -62,8 +94,7 @@ func (m *Machine) forget(requests int) {
 		if q.first == q.next || m.remembers(q.oldest) || m.state.cost >= segmentCost {
 			return
 		}
-		key := kindKept.numbered(q.first)
-		k := m.parseKept(m.state.getLong(key))
+		key, k := m.findKept(q.first, m.state.getLong)
 		mayAsk := func(s charter.Shard) bool { return m.reported(s, m.state.get) < k.revision }
 		if q.oldest = k.deadline; m.remembers(k.deadline) || slices.ContainsFunc(k.shards, mayAsk) {
 			return
@@ -108,7 +139,7 @@ func (m *Machine) Kept() (count int, oldest Time) {
 // Unreported returns the shards whose reports it needs to forget the oldest few. It changes nothing.
 func (m *Machine) Unreported(few int) (shards []charter.Shard) {
 	for n, q := uint64(0), &m.header.kept; n < min(uint64(few), q.next-q.first); n++ {
-		k := m.parseKept(m.state.peekLong(kindKept.numbered(q.first + n)))
+		_, k := m.findKept(q.first+n, m.state.peekLong)
 		for _, s := range k.shards {
 			if s != m.shard && !slices.Contains(shards, s) && m.reported(s, m.state.peekLong) < k.revision {
 				shards = append(shards, s)

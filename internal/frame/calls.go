@@ -131,7 +131,7 @@ func checkStep(c *charter.Checker, s *reference.Step) error {
 		return errors.New("a step for no shard")
 	case s.Txn != nil && (c.Charter().Member(s.Txn.Client) == nil || !s.Txn.IsInRules(c.Charter())):
 		return charter.ErrEarly
-	case s.Txn != nil && !s.Txn.Counts(c):
+	case s.Txn != nil && !s.Txn.Check(c):
 		return errors.New("a transaction that its client has not signed")
 	}
 	for i := range s.Receipts {
