@@ -138,6 +138,7 @@ lags under 10 s. It prints each run, and then the best one again.`,
 	f.IntVar(&load.HotRate, "hot-rate", 0, "further operations a second, all on one key; its shard and the others are reported apart")
 	f.IntVar(&load.Watchers, "watchers", 0, "clients that follow every key meanwhile")
 	f.IntVar(&load.Pages, "pages", 0, "pages of 1,000 keys to list afterwards, across all shards and within a tag")
+	f.BoolVar(&load.Tagged, "tagged", false, "with --payments: give each record its payer's {tag}, as suits many accounts")
 	f.IntVar(&load.Accounts, "payments", 0, "make each operation a payment among so many `ACCOUNTS`, and check every balance afterwards")
 	f.IntVar(&load.Batch, "batch", 0, "with --payments: send so many of one payer's at a time; rates and costs still count payments")
 	// A stall shows that a stopped shard freezes no account. Off by default, as it fails the payments that name that shard. It gains

@@ -57,6 +57,8 @@ type Config struct {
 	Accounts int
 	// Batch, if set, sends so many payments of one payer at a time, as transfers. Rates and costs still count payments.
 	Batch int
+	// Tagged gives each payment's record the tag of its payer's account, so that they share a shard.
+	Tagged bool
 	// Stall has two servers of a shard that holds no account paused from FaultAt to the end, which stops every shard that they share.
 	Stall bool
 	// Victim, if set, is a server, a councillor, or a firm with both, on this host. At FaultAt it suffers the
@@ -102,6 +104,8 @@ func (c *Config) Check() error {
 		return errors.New("the number of keys or the time-out is out of range: make it positive, or leave it out")
 	case c.Batch != 0 && (c.Batch < 0 || c.Batch > batching.MaxTransfers || c.Accounts == 0 || c.Stall):
 		return fmt.Errorf("--batch takes a number from 1 to %d, and goes with --payments but not --stall", batching.MaxTransfers)
+	case c.Tagged && (c.Accounts == 0 || c.Batch != 0):
+		return errors.New("--tagged goes with --payments but not --batch")
 	case c.Accounts == 1:
 		return errors.New("a payment needs two accounts: give more")
 	case c.Accounts > 0 && (c.Mix != PeakMix || c.HotRate+c.Watchers+c.Pages > 0 || c.Victim+c.KeysFile != ""):

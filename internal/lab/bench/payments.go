@@ -45,7 +45,19 @@ type books struct {
 }
 
 func newBooks(l *Load) *books {
-	return &books{Load: l, moved: newTable[atomic.Int64](l.Accounts), sample: map[uint64]uint64{}, filling: map[uint64]*filling{}}
+	b := &books{Load: l, moved: newTable[atomic.Int64](l.Accounts), sample: map[uint64]uint64{}, filling: map[uint64]*filling{}}
+	if l.Tagged {
+		l.checker.tagOf = b.accountOf
+	}
+	return b
+}
+
+// accountOf returns the account that a key is, or that pays if the key is a record.
+func (b *books) accountOf(key uint64) uint64 {
+	if key < uint64(b.Accounts) {
+		return key
+	}
+	return b.payment(key).from
 }
 
 // payment derives a payment from the number of its record.

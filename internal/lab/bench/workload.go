@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -91,7 +92,8 @@ func popularity(n int, uniform bool) func(*rand.Rand) uint64 {
 type records struct {
 	salt     uint64 // fresh for each run
 	meanSize int
-	spread   bool // sizes vary widely
+	spread   bool                    // sizes vary widely
+	tagOf    func(key uint64) uint64 // nil unless keys have tags
 }
 
 // noise is a fast generator in the manner of wyrand.
@@ -114,7 +116,9 @@ func (n *noise) fill(b []byte) {
 
 func (r records) key(key uint64) []byte {
 	b, n := make([]byte, keySize), noise(r.salt+key)
-	n.fill(b)
+	if n.fill(b); r.tagOf != nil {
+		copy(b, append(strconv.AppendUint([]byte{'{'}, r.tagOf(key), 36), '}'))
+	}
 	return b
 }
 
