@@ -51,8 +51,25 @@ Twenty callers put pairs of twelve keys beside one wide transaction, 40 ms apart
   The plan was that a firm's locks delay others for only a tenth of a shard's time. That is not met: a rogue cannot keep others out, but each turn of its locks costs them a grace.
 - **A leader's word could not keep a free key,** since it could then censor unseen. It orders the older waiter again in the same entry instead, which shows why the younger waits.
 
+## A livelock
+
+The check from outside then showed payments of 5 to 8 s, a third of them refused, long after a fault had ended. `TestACrowdOfRivalsIsAllServed` has that mix: 100 callers, of whom an eighth need one key alone.
+
+|Variant, in 8 simulated seconds, two seeds|Made|Refused|Median|
+|---|--:|--:|--:|
+|Four kinds of attempt|1,148, 1,081|10, 7|0.2 s|
+|As above|531, 686|50, 31|0.8 s|
+|A retry first waits only where it was blocked, with a short grace (one seed; not kept)|728|27|0.2 s|
+|No allowance at all|710, 835|0|0.9 s|
+|**Ages that the shard has seen are still believed, the grace at most doubles, and a holder that overstays keeps no place**|697, 705|0|0.9 s|
+
+The first guess was a convoy, and it was wrong: the busiest key changed hands every 70 ms, which is the least, until an allowance was spent. One shard then ranked the oldest transaction last.
+That one held the busiest key elsewhere, with a grace longer than its life, and each retry took the key back.
+
 ## What is left
 
-- Contended writers of several shards make about a fifth fewer than under rules 4, since they hold some keys while they wait for others.
+- Contended writers of several shards make a fifth to a third fewer than before, since they hold some keys while they wait for others. Plain payments wait in the same queues, so their median is higher in such a crowd.
+- A rogue that keeps retrying many transactions under the same ages is believed for six seconds. No test plays one.
+- `blackbox -only 'mixed-firm-dies|mixed-races'` broke row 63 on three shared cores before the livelock was mended, as the first did before this rule.
 - An attempt lives for 1.5 s at most, so a transaction whose two rounds take longer is refused, even with no rival.
 - A new leader does not know the holders that the last one prepared. They end by their deadlines.

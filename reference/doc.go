@@ -61,7 +61,7 @@
 //	7 unfinished    for each transaction that holds locks: proposal deadline body[32] decided locks bytes
 //	8 an account    salt[16] amount, and for each add under way: proposal (revision - proposal) low high floor (decided | 2 ceiling | 3 next end number)
 //	9 a waiting add [revision: in a run] part
-//	10 kept         id[32] deadline [revision, list of shards: if it is committed]
+//	10 kept         id[32], or from rules 5 on the key of its item of kind 6, deadline [revision, list of shards: if it is committed]
 //	11 a report     the revision through which another shard is settled
 //	12 a blind sum  what one firm has added to a key that it may not read (blind.go)
 //	13 a usage      lasting, and for values and for versions: period latest earlier (quota.go)
