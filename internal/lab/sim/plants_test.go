@@ -92,7 +92,8 @@ var plants = []plant{
 	paying("fresh-wait", always("internal/session/locks.go", "«p.Ahead == 0»")).alsoIn("mixed-races"), // K6
 	aimed("forget-peers", "TestADeciderRemembersACommitUntilItsPeersKnowOfIt", never("reference/forget.go", "«slices.ContainsFunc(k.shards, mayAsk)»")),
 	paying("resolve", never("internal/member/resolver.go", "«records.HasLocks()»")),
-	aimed("lobby", "TestNothingStarvesOnAnAccountThatIsNeverFree", never("reference/awaited.go", "return «k.IsAwaited(now)» &&")),
+	aimed("lobby", "TestNothingStarvesOnAnAccountThatIsNeverFree",
+		always("reference/awaited.go", "if «k.holders == 0» ||"), never("internal/member/lobby.go", "«len(y.wanted) > 0»")),
 
 	// The mends of bugs in transactions.
 	undoing("W2005", 0, always("reference/adds.go", "«best+add.By <= ceiling»")).alsoIn("mixed-races"),
