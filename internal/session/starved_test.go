@@ -12,24 +12,24 @@ import (
 )
 
 func TestABusyShardIsNotRefusedBecauseAllAnswersAreLate(t *testing.T) {
-	offerToLateUnion(t, 400*time.Millisecond, 2, 18)
+	offerToLateUnion(t, 400*time.Millisecond, 2, 18, false)
 }
 
 // H1265.
 func TestLateAnswersAloneAreNoOverload(t *testing.T) {
-	offerToLateUnion(t, 400*time.Millisecond, 20, 0)
+	offerToLateUnion(t, 400*time.Millisecond, 20, 0, false)
 }
 
 // H1265.
 func TestAnswersThatTakeASecondAreNoOverload(t *testing.T) {
-	offerToLateUnion(t, time.Second, 20, 0)
+	offerToLateUnion(t, time.Second, 20, 0, true)
 }
 
-// offerToLateUnion starts so many writes at each tick, on one shard and on the others. Every answer takes as long, however many there are, and the servers say that they have room.
-func offerToLateUnion(t *testing.T, delay time.Duration, onOne, onOthers int) {
+// offerToLateUnion starts so many writes at each tick, on one shard and on the others. Every answer takes as long, however many there are.
+func offerToLateUnion(t *testing.T, delay time.Duration, onOne, onOthers int, givesCredit bool) {
 	t.Helper()
 	w := newWorld(t, 200)
-	w.givesCredit = true
+	w.givesCredit = givesCredit
 	keys := w.keysOnOneLineup()
 	var lineups [][3]charter.ID
 	servers := w.union.Charter().Servers()
