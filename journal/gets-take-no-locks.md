@@ -28,5 +28,6 @@ They took locks too, and at round trips of 280 ms, twelve in a loop had a quarte
 
 No shard can show a busy key at another's revision, as its state has only the newest version. So the keys are read by claims, one round for each: a claim about several keys would wait for every transaction on its shard.
 The receipt is a new kind of evidence, of about 4 kB for each key. It shows the keys at the revision, and not the transaction, which nobody has signed.
+Like a listing, it rests on two members' claims about a ledger that all three have signed.
 The cost is latency where nothing is contended: a round trip to the councillors, and an entry that moves the shard's clock, come before the claims.
 One that compares a key which its client may not read, or has an idempotency key because it may write, still goes through the ledger.

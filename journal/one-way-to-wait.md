@@ -71,5 +71,6 @@ That one held the busiest key elsewhere, with a grace longer than its life, and 
 - Contended writers of several shards make a fifth to a third fewer than before, since they hold some keys while they wait for others. Plain payments wait in the same queues, so their median is higher in such a crowd.
 - A rogue that keeps retrying many transactions under the same ages is believed for six seconds. No test plays one.
 - `blackbox -only 'mixed-firm-dies|mixed-races'` broke row 63 on three shared cores before the livelock was mended, as the first did before this rule.
+  Afterwards each held in one run, the first on six cores. On three, the second still had up to a tenth of its payments refused.
 - An attempt lives for 1.5 s at most, so a transaction whose two rounds take longer is refused, even with no rival.
 - A new leader does not know the holders that the last one prepared. They end by their deadlines.
