@@ -70,3 +70,6 @@ const (
 	// Watchers share claims of up to about mostSharedBytes, for at most sharedFor. That is less than a watch's step.
 	mostSharedBytes, sharedFor = 8 << 20, 100 * time.Millisecond
 )
+
+// mostTicked bounds the shards that are ticked at once between beats. When thousands change, their frames need the time.
+const mostTicked = 256
