@@ -152,7 +152,7 @@ func (r *readers) look(a *claimsAsk, now time.Duration, clock reference.Time) {
 	for i := range len(a.waiting) - a.gathered {
 		p := &a.waiting[i]
 		sh := r.n.shards.byShard[p.Shard]
-		isUnchanged := !isFull && sh != nil && sh.steppedIn < since && (ahead > 0 || !sh.IsWatermarked(a.Query.Through))
+		isUnchanged := !isFull && sh != nil && !sh.isTouched && sh.steppedIn < since && (ahead > 0 || !sh.IsWatermarked(a.Query.Through))
 		if isUnchanged || r.await(a, p, clock) && (!isDue || r.isWorthWaiting(a, p, clock)) {
 			a.waiting[i], a.waiting[waits] = a.waiting[waits], *p
 			waits++

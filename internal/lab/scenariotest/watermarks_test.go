@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference/referencetest"
 )
 
@@ -43,6 +44,25 @@ func TestIdleShardsMakeOnlyTheirPulsesThoughTheyAreWatchedAndListed(t *testing.T
 		}
 		s.put(alice, "k", "new")
 		w.expectWithin(second/2, "k=new")
+	})
+}
+
+// A follower answers as soon as it has the receipt, and not at the server's next look at all its shards, 25 ms on.
+func TestAListingOfASleepingTagTakesOnlyItsRoundTrips(t *testing.T) {
+	play(t, sim.Setting{Shards: 2}, func(s *scene) {
+		s.fallAsleep()
+		fastest := time.Hour
+		for range 5 {
+			began := s.Wall()
+			if _, err := outcomeOf(s, s.Session(bob).Range, session.Range{Span: desk}); err != nil {
+				s.Fatal(err)
+			}
+			fastest = min(fastest, s.Wall().Sub(began))
+			s.Wait(7 * moment)
+		}
+		if fastest >= 25*time.Millisecond {
+			s.Error("a listing took", fastest)
+		}
 	})
 }
 

@@ -123,7 +123,7 @@ var plants = []plant{
 
 	// Watermarks.
 	aimed("below-watermark", "TestNoWriteIsSmuggledBelowAWatermark", never("internal/member/ledger.go", "«e.Time < m.watermark()»")),
-	aimed("sync-watermark", "TestNoWriteIsSmuggledBelowAWatermark", before("internal/server/watermarks.go", "if t == 0 {", "return")),
+	aimed("sync-watermark", "TestNoWriteIsSmuggledBelowAWatermark/to_members_that_have_restarted", before("internal/server/watermarks.go", "if t == 0 {", "return")),
 	aimed("inherit-watermark", "TestNoWriteIsSmuggledBelowAWatermark", before(closer, "next := epoch.Epoch{", "watermark = 0")),
 
 	// Old disks.
