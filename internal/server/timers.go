@@ -71,5 +71,5 @@ const (
 	mostSharedBytes, sharedFor = 8 << 20, 100 * time.Millisecond
 )
 
-// mostTicked bounds the shards that are ticked at once between beats. When thousands change, their frames need the time.
-const mostTicked = 256
+// mostTicked bounds the shards that are ticked at once. Thousands that all complain in one batch would make this server seem dead too.
+const mostTicked = 384
