@@ -2,6 +2,7 @@ package scenariotest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 )
 
@@ -104,8 +106,11 @@ func TestAMemberThatGivesNoWatermarkStopsNoReader(t *testing.T) {
 // A rogue leader has kept a write back. After a listing it offers that with an old time, in each way that it can.
 func TestNoWriteIsSmuggledBelowAWatermark(t *testing.T) {
 	for name, prepare := range map[string]func(*scene) (atClosing bool){
-		"as an entry":  func(*scene) bool { return false },
-		"at a closing": func(*scene) bool { return true },
+		"as an entry": func(*scene) bool { return false },
+		"at a closing": func(s *scene) bool {
+			s.Kill(c)
+			return true
+		},
 		"to members that have restarted": func(s *scene) bool {
 			s.Kill(b, c)
 			return true
@@ -122,7 +127,9 @@ func TestNoWriteIsSmuggledBelowAWatermark(t *testing.T) {
 					s.Fatal("the listing has not rested on a watermark")
 				}
 				hasTried := s.Smuggle(&frame.Call{Request: write.Request, Value: write.Beside}, prepare(s))
-				s.Start(b, c)
+				s.Start(b)
+				s.Wait(6 * second) // in which b has only the rogue to close with
+				s.Start(c)
 				s.put(alice, "k", "new")
 				s.put(alice, referencetest.Key(s.Charter(), 0, "other"), "new")
 				s.await("the rogue has tried", 30*second, hasTried)
@@ -154,4 +161,24 @@ func TestAClaimThatHidesAWriteBehindAWatermarkIsProven(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The councillors resume from their old numbers, and only then jump to the wall clocks.
+func TestARevisionJustAheadIsNotCalledTheFutureAfterAllHaveRestarted(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		all := slices.Concat(union.Councillors(), servers)
+		s.Kill(all...)
+		s.Wait(30 * second)
+		s.Start(all...)
+		for range 60 {
+			ahead := session.Range{Span: everything, Revision: uint64(reference.TimeOf(s.Wall().Add(moment / 2)))}
+			s.Session(bob).Range(ahead, 10*second, func(_ *session.Listing, err error) {
+				if err != nil {
+					s.Error(err)
+				}
+			})
+			s.Wait(5 * moment)
+		}
+		s.Wait(11 * second)
+	})
 }
