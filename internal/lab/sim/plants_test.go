@@ -122,7 +122,7 @@ var plants = []plant{
 	without("drop-beyond", 1, never(member, "«m.copy.Head().Index > e.Base.Index»")),
 
 	// Watermarks.
-	aimed("below-watermark", "TestNoWriteIsSmuggledBelowAWatermark", never("internal/member/ledger.go", "«e.Time < m.watermark()»")),
+	aimed("below-watermark", "TestNoWriteIsSmuggledBelowAWatermark/(as_an_entry|at_a_closing)", never("internal/member/ledger.go", "«e.Time < m.watermark()»")),
 	aimed("sync-watermark", "TestNoWriteIsSmuggledBelowAWatermark/to_members_that_have_restarted", before("internal/server/watermarks.go", "if t == 0 {", "return")),
 	aimed("inherit-watermark", "TestNoWriteIsSmuggledBelowAWatermark", before(closer, "next := epoch.Epoch{", "watermark = 0")),
 
