@@ -118,6 +118,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [claims.md](claims.md): one kind of claim for old reads, listings, watches and exports, and the proof of a false one.
 - [watch-ticks.md](watch-ticks.md): shards tick only for a watcher that has a change to give, and what eight watchers cost. *Partly superseded.*
 - [cheaper-claims.md](cheaper-claims.md): rows read in groups, and one walk for all watchers.
+- [idle-shards-sleep.md](idle-shards-sleep.md): idle shards make one entry a minute, and one watermark settles thousands for a reader.
 - [idle-servers.md](idle-servers.md): all servers tick and ping at the same moments, and what an idle one costs.
 - [many-keys.md](many-keys.md): pages among three million keys, old versions and deleted keys, and eight gateways watching.
 - [sharing-watches.md](sharing-watches.md): a gateway's watchers share one subscription, and a slow one has no queue.

@@ -1,6 +1,6 @@
 # What a watch of 2,000 shards costs
 
-> **Partly superseded** by [cheaper-claims.md](cheaper-claims.md): eight watchers now keep up, and cost less.
+> **Partly superseded** by [cheaper-claims.md](cheaper-claims.md): eight watchers now keep up, and cost less. [Watermarks](idle-shards-sleep.md) have since replaced most ticks.
 
 ## The problem
 
