@@ -155,9 +155,9 @@ func (t *terms) firmNamed(name string) (Firm, bool) {
 
 // May reports whether a client has a right to a key. The rule with the
 // longest matching prefix decides, and a key that matches none is open to all.
-// Whoever is not an active client may do nothing.
+// Whoever is not an active client may do nothing, and none may write another firm's leases.
 func (c *Charter) May(client ID, right Right, key []byte) bool {
-	if !c.IsActiveClient(client) {
+	if !c.IsActiveClient(client) || right != Read && c.isAnothersLease(client, key) {
 		return false
 	}
 	for _, n := range slices.Backward(c.access.lengths) {

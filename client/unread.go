@@ -68,14 +68,14 @@ func (c *Client) keyBefore(ctx context.Context, key []byte, revision uint64, nee
 	record, err := c.GetAt(ctx, key, revision-1)
 	switch {
 	case record != nil:
-		return &Effect{Found: true, Value: record.Value, Revision: record.Revision, Created: record.Created, Version: record.Version}, nil
+		return &Effect{Found: true, Value: record.Value, Revision: record.Revision, Created: record.Created, Version: record.Version, Lease: session.LeaseIn(record.Salt)}, nil
 	case err == nil:
 		return &Effect{}, nil
 	case !errors.Is(err, ErrCompacted):
 		return nil, err
 	}
 	if now, _ := c.Get(ctx, key); now != nil && now.Found && now.Revision < revision && !c.mayHaveLostWrites(key) {
-		return &Effect{Found: true, Value: now.Value, Revision: now.Revision, Created: now.Created, Version: now.Version}, nil
+		return &Effect{Found: true, Value: now.Value, Revision: now.Revision, Created: now.Created, Version: now.Version, Lease: session.LeaseIn(now.Salt)}, nil
 	}
 	found, failure := c.keyInHistory(ctx, key, revision, needsValue)
 	if errors.Is(failure, ErrNotKept) {

@@ -53,7 +53,7 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	cli.AddGroup(root, "Found a union:", keygenCommand(), charterCommand())
 	cli.AddGroup(root, "Run a firm's part:", serveCommand(), councilCommand(), gatewayCommand())
 	cli.AddGroup(root, "Use records:", getCommand(), putCommand(), deleteCommand(), txnCommand(), consentCommand(), payCommand(), historyCommand(), receiptsCommand())
-	cli.AddGroup(root, "Read and move many records:", snapshotCommand(), listKeysCommand(), watchCommand(), exportCommand(), importCommand(), revertCommand())
+	cli.AddGroup(root, "Read and move many records:", snapshotCommand(), listKeysCommand(), watchCommand(), exportCommand(), importCommand(), revertCommand(), clearCommand())
 	cli.AddGroup(root, "Hold servers to account:", statusCommand(), archiveCommand(), evidenceCommand(), auditCommand(), traceCommand())
 	cli.AddGroup(root, "Survive a disaster:", backupCommand(), salvageCommand(), discardCommand(), adoptCommand(), missingCommand(), tornCommand())
 	root.AddCommand(versionCommand())

@@ -172,15 +172,11 @@ func refusesTheRest(t *testing.T, c *etcd.Client) {
 		return errorOf(c.Txn(ctx).If(compare).Then(success).Else(failure...).Commit())
 	}
 	for name, err := range map[string]error{
-		"a put with a lease":  errorOf(c.Put(ctx, "r", "lost", etcd.WithLease(1))),
-		"a put of no value":   errorOf(c.Put(ctx, "r", "", etcd.WithIgnoreValue())),
-		"deleting a prefix":   errorOf(c.Delete(ctx, "r", etcd.WithPrefix())),
-		"compaction":          errorOf(c.Compact(ctx, 1)),
-		"a lease":             errorOf(c.Grant(ctx, 5)),
-		"a Txn in a Txn":      txn(holds, etcd.OpTxn(nil, []etcd.Op{put}, nil)),
-		"comparing a prefix":  txn(holds.WithPrefix(), put),
-		"a prefix on failure": txn(holds, put, etcd.OpGet("r", etcd.WithPrefix())),
-		"a lease on success":  txn(holds, etcd.OpPut("r", "lost", etcd.WithLease(1)), get),
+		"compaction":           errorOf(c.Compact(ctx, 1)),
+		"a Txn in a Txn":       txn(holds, etcd.OpTxn(nil, []etcd.Op{put}, nil)),
+		"comparing a prefix":   txn(holds.WithPrefix(), put),
+		"a prefix amid writes": errorOf(c.Txn(ctx).Then(put, etcd.OpGet("r", etcd.WithPrefix()), etcd.OpDelete("r2")).Commit()),
+		"a Txn on failure":     txn(holds, etcd.OpPut("r", "lost", etcd.WithLease(1)), get, etcd.OpTxn(nil, nil, nil)),
 	} {
 		if err == nil || !strings.Contains(err.Error(), "code = Unimplemented desc = Ledgerwatch does not support") {
 			t.Errorf("%s: %v", name, err)

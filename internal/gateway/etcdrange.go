@@ -12,6 +12,8 @@ import (
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/internal/gateway/lease"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -40,8 +42,11 @@ func keyValue(r *client.Record) *mvccpb.KeyValue {
 	if r == nil {
 		return nil
 	}
-	return &mvccpb.KeyValue{Key: r.Key, Value: r.Value, CreateRevision: int64(r.Created), ModRevision: int64(r.Revision), Version: int64(r.Version)}
+	return &mvccpb.KeyValue{Key: r.Key, Value: r.Value, CreateRevision: int64(r.Created), ModRevision: int64(r.Revision), Version: int64(r.Version), Lease: session.LeaseIn(r.Salt)}
 }
+
+// hides reports whether etcd's listings and watches leave a key out, as etcd has no keys for its leases. Those over HTTP show it.
+func (g *Gateway) hides(key []byte) bool { return lease.IsRecord(g.charter(), key) }
 
 func hasFilter(q *pb.RangeRequest) bool {
 	return q.MinModRevision != 0 || q.MaxModRevision != 0 || q.MinCreateRevision != 0 || q.MaxCreateRevision != 0
@@ -107,6 +112,7 @@ func (r *rpc) gather(q *pb.RangeRequest) (*pb.RangeResponse, *Problem) {
 		if problem != nil {
 			return nil, problem
 		}
+		page.Records = slices.DeleteFunc(page.Records, func(record client.Record) bool { return r.hides(record.Key) })
 		if held = addPage(response, q, page.Listing, isInOrder); held > maxRangeBytes {
 			return nil, errLongRange
 		}

@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -23,11 +24,10 @@ func (p *responder) header(revision uint64) *pb.ResponseHeader {
 }
 
 // recordOf returns what a get found, or nil if the key is absent.
-func recordOf(key []byte, got *client.Result) *mvccpb.KeyValue {
-	if !got.Found {
-		return nil
-	}
-	return &mvccpb.KeyValue{Key: key, Value: got.Value, CreateRevision: int64(got.Created), ModRevision: int64(got.Revision), Version: int64(got.Version)}
+func recordOf(key []byte, got *client.Result) *mvccpb.KeyValue { return shownBy(key, effectOf(got)) }
+
+func effectOf(got *client.Result) client.Effect {
+	return client.Effect{Found: got.Found, Value: got.Value, Revision: got.Revision, Created: got.Created, Version: got.Version, Lease: session.LeaseIn(got.Salt)}
 }
 
 // shownBy returns what a transaction's get found, or nil if the key was absent.
@@ -35,7 +35,7 @@ func shownBy(key []byte, e client.Effect) *mvccpb.KeyValue {
 	if !e.Found {
 		return nil
 	}
-	return &mvccpb.KeyValue{Key: key, Value: e.Value, CreateRevision: int64(e.Created), ModRevision: int64(e.Revision), Version: int64(e.Version)}
+	return &mvccpb.KeyValue{Key: key, Value: e.Value, CreateRevision: int64(e.Created), ModRevision: int64(e.Revision), Version: int64(e.Version), Lease: e.Lease}
 }
 
 func (p *responder) got(q *pb.RangeRequest, record *mvccpb.KeyValue, revision uint64) *pb.RangeResponse {

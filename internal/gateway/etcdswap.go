@@ -61,7 +61,7 @@ func (s *swap) arrive() {
 		return
 	}
 	if got := s.got; got != nil && got.Revision != s.write.Expect {
-		s.decided(false, got.Index, client.Effect{Found: got.Found, Value: got.Value, Revision: got.Revision, Created: got.Created, Version: got.Version})
+		s.decided(false, got.Index, effectOf(got))
 	} else {
 		s.afresh()
 	}

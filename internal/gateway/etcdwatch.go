@@ -203,7 +203,7 @@ func (w *etcdWatch) deliver(b client.Batch) error {
 		if change.Deleted() {
 			event.Type, isUnwanted = mvccpb.Event_DELETE, w.noDeletes
 		}
-		if !isUnwanted {
+		if !isUnwanted && !w.hides(change.Key) {
 			response.Events = append(response.Events, event)
 		}
 	}

@@ -109,7 +109,9 @@ func judgeRPC(c *rights.Caller, request proto.Message) error {
 	case *pb.RangeRequest:
 		return c.Read(spanOf(q.Key, q.RangeEnd))
 	case *pb.PutRequest:
-		return judgeWrite(c, reference.Only(q.Key), q.PrevKv)
+		return cmp.Or(judgeWrite(c, reference.Only(q.Key), q.PrevKv), judgeLeased(c, q))
+	case *pb.LeaseGrantRequest, *pb.LeaseRevokeRequest, *pb.LeaseKeepAliveRequest, *pb.LeaseTimeToLiveRequest, *pb.LeaseLeasesRequest:
+		return c.Use(rights.Leases) // a lease's keys are judged once they are known
 	case *pb.DeleteRangeRequest:
 		return judgeWrite(c, spanOf(q.Key, q.RangeEnd), q.PrevKv)
 	case *pb.TxnRequest:
@@ -120,6 +122,13 @@ func judgeRPC(c *rights.Caller, request proto.Message) error {
 		return c.Use(rights.Connect)
 	}
 	return c.Use(noPower)
+}
+
+func judgeLeased(c *rights.Caller, q *pb.PutRequest) error {
+	if q.Lease != 0 {
+		return c.Use(rights.Leases)
+	}
+	return nil
 }
 
 func judgeWrite(c *rights.Caller, span reference.Span, showsPrevious bool) error {
@@ -133,14 +142,14 @@ func judgeWrite(c *rights.Caller, span reference.Span, showsPrevious bool) error
 func judgeEtcdTxn(c *rights.Caller, q *pb.TxnRequest) (err error) {
 	var txn client.Txn
 	for _, compare := range q.Compare {
-		if parsed, unknown := parseCompare(compare); unknown == nil && len(compare.RangeEnd) == 0 {
+		if parsed, unknown := parseCompare(compare); unknown == nil && compare.Target != pb.Compare_LEASE {
 			txn.If = append(txn.If, parsed)
 		} else {
 			err = cmp.Or(err, c.Read(spanOf(compare.Key, compare.RangeEnd)))
 		}
 	}
 	for _, op := range q.Success {
-		if put := op.GetRequestPut(); put != nil && !put.PrevKv {
+		if put := op.GetRequestPut(); put != nil && !put.PrevKv && !putNeedsSteps(put) {
 			txn.Then = append(txn.Then, client.Action{Kind: client.Put, Key: put.Key})
 		} else {
 			err = cmp.Or(err, judgeRPC(c, requestIn(op)))

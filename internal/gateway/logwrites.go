@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	"quayside.example/ledgerwatch/client"
@@ -32,7 +33,7 @@ func (c *call) logWrite(kind client.Kind, key []byte, result *client.Result, pro
 	if kind == client.Get || !c.mayHaveWritten(problem) {
 		return
 	}
-	line := newLine(c.caller.Account(), kind.String(), outcomeOf(kind, result, problem))
+	line := newLine(c.caller.Account(), cmp.Or(c.loggedAs, kind.String()), outcomeOf(kind, result, problem))
 	if line.AddKey(key); problem == nil && result.Changed {
 		line.Revision, line.Repeated = result.Index, result.Repeated
 	}
@@ -44,7 +45,7 @@ func (c *call) logTxn(txn *client.Txn, result *client.TxnResult, problem *Proble
 	if !txn.Writes() || !c.mayHaveWritten(problem) {
 		return
 	}
-	line := newLine(c.caller.Account(), "txn", txnOutcome(result, problem))
+	line := newLine(c.caller.Account(), cmp.Or(c.loggedAs, "txn"), txnOutcome(result, problem))
 	if problem == nil {
 		line.Revision, line.Repeated = result.Revision, result.Repeated
 		addWrittenKeys(line, txn.Actions(result.Branch))

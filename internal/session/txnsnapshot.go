@@ -124,7 +124,7 @@ func (p *snapshot) conclude() {
 		r.learn(k.Key, Effect{})
 		if len(k.Rows) > 0 {
 			row := k.Rows[0]
-			r.learn(k.Key, Effect{true, slices.Clip(row.Value.Data()), row.Record.Revision, row.Record.Created, row.Record.Version})
+			r.learn(k.Key, Effect{true, slices.Clip(row.Value.Data()), row.Record.Revision, row.Record.Created, row.Record.Version, LeaseIn(row.Value.Salt())})
 			k.Salt, row.Value = row.Value.Salt(), nil
 			k.Rows = []reference.Row{row}
 		}

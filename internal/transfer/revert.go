@@ -129,7 +129,7 @@ func (p *planner) readExport(in *bufio.Reader) (err error) {
 			newest = max(newest, l.Past.Versions[0].Revision)
 		}
 		switch key := l.key(); {
-		case !l.hasValue() && !l.Deleted || !bytes.HasPrefix(key, p.Prefix) || export.IsReserved(key):
+		case !l.hasValue() && !l.Deleted || !bytes.HasPrefix(key, p.Prefix) || export.IsReserved(key) || bytes.HasPrefix(key, []byte(charter.LeasesPrefix)):
 		case p.isWanted[string(key)] || isDeleted[string(key)]:
 			return fmt.Errorf("the file has %q twice", key)
 		case l.Deleted:

@@ -24,6 +24,7 @@ const (
 	Status  Power = "status" // to see the union's state, the metrics and the console
 	Audit   Power = "audit"  // to see evidence and kept receipts, which can show any key
 	Amend   Power = "amend"  // to hand in a charter or an amendment
+	Leases  Power = "leases" // to grant, renew, list and revoke the firm's leases, and to put keys with them
 )
 
 // A Policy is the rights of each caller, by name. It never changes.
@@ -48,12 +49,12 @@ func Parse(file []byte) (Policy, error) {
 	}
 	p := Policy{}
 	for _, t := range text.Callers {
-		unknown := slices.IndexFunc(t.May, func(power Power) bool { return power != Status && power != Audit && power != Amend })
+		unknown := slices.IndexFunc(t.May, func(power Power) bool { return power != Status && power != Audit && power != Amend && power != Leases })
 		switch {
 		case t.Name == "" || p[t.Name] != nil:
 			return nil, fmt.Errorf("caller %.70q: list each caller once, by the name in its certificate", t.Name)
 		case unknown >= 0:
-			return nil, fmt.Errorf(`caller %.70q: "may" takes %q, %q and %q, and not %.20q`, t.Name, Status, Audit, Amend, t.May[unknown])
+			return nil, fmt.Errorf(`caller %.70q: "may" takes %q, %q, %q and %q, and not %.20q`, t.Name, Status, Audit, Amend, Leases, t.May[unknown])
 		}
 		p[t.Name] = &Caller{
 			name: t.Name, powers: append(t.May, Connect),

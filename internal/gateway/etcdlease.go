@@ -1,0 +1,223 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/accesslog"
+	"quayside.example/ledgerwatch/internal/gateway/grpcserver"
+	"quayside.example/ledgerwatch/internal/gateway/lease"
+	"quayside.example/ledgerwatch/internal/gateway/rescue"
+	"quayside.example/ledgerwatch/internal/gateway/rights"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// mostRenewals bounds those that are under way on one stream. A client sends all its leases' on one.
+const mostRenewals = 512
+
+var errNoRepeats = Invalid.Because("a lease, a range in a Txn and a delete of a range take no idempotency key: guard the Txn by a comparison instead")
+
+// inSteps serves a call that takes several operations, one after another.
+func (r *rpc) inSteps(serve func(context.Context) (proto.Message, error)) error {
+	if r.idempotencyKey != "" && !r.OnlyReads {
+		return statusOf(errNoRepeats)
+	}
+	r.Go(func() {
+		ctx, cancel := context.WithDeadline(context.Background(), r.deadline)
+		defer cancel()
+		if reply, err := serve(ctx); err != nil {
+			r.failWith(err)
+		} else {
+			r.End(reply, nil)
+		}
+	})
+	return nil
+}
+
+func (r *rpc) failWith(err error) {
+	problem, isProblem := errors.AsType[*Problem](err)
+	switch _, isStatus := status.FromError(err); {
+	case isProblem:
+		r.fail(problem)
+	case isStatus:
+		r.End(nil, err)
+	case errors.Is(err, lease.ErrNotFound):
+		r.End(nil, rpctypes.ErrGRPCLeaseNotFound)
+	case errors.Is(err, lease.ErrExists):
+		r.End(nil, rpctypes.ErrGRPCLeaseExist)
+	case errors.Is(err, lease.ErrLongTerm):
+		r.End(nil, rpctypes.ErrGRPCLeaseTTLTooLarge)
+	case errors.Is(err, client.ErrUnknown):
+		r.fail(Unknown.Because("%v", err))
+	default:
+		r.fail(explain(client.Get, false, err))
+	}
+}
+
+// awaitOrErr is [await], with its problem as an error.
+func awaitOrErr[Result any](start func(func(*Result, *Problem))) (*Result, error) {
+	result, problem := await(start)
+	if problem != nil {
+		return nil, problem
+	}
+	return result, nil
+}
+
+// A callersWriter writes as a caller's own operations do, and so into the access log.
+type callersWriter struct{ *call }
+
+func (w callersWriter) Write(op client.Op) (*client.Result, error) {
+	return awaitOrErr(func(then func(*client.Result, *Problem)) { w.start(op, then) })
+}
+
+func (w callersWriter) Commit(txn client.Txn) (*client.TxnResult, error) {
+	return awaitOrErr(func(then func(*client.TxnResult, *Problem)) { w.startTxn(txn, then) })
+}
+
+// A renewalsWriter leaves its writes out of the access log, which they would swamp.
+type renewalsWriter struct{ *call }
+
+func (w renewalsWriter) Write(op client.Op) (*client.Result, error) {
+	return awaitOrErr(func(then func(*client.Result, *Problem)) { w.send(op, then) })
+}
+
+// An expirysWriter ends leases that have run out, which no caller has asked for.
+type expirysWriter struct {
+	*Gateway
+	ctx context.Context
+}
+
+func (w expirysWriter) Commit(txn client.Txn) (*client.TxnResult, error) {
+	result, err := w.client.Txn(w.ctx, txn)
+	hasWritten := err == nil && result.Branch == client.Then
+	if log := w.cfg.AccessLog; log != nil && (hasWritten || errors.Is(err, client.ErrUnknown)) {
+		line := &accesslog.Line{Time: time.Now().UTC(), Call: "lease expiry", Outcome: string(Unknown)}
+		if addWrittenKeys(line, txn.Then); hasWritten {
+			line.Outcome, line.Revision = string(OK), result.Revision
+		}
+		log.Add(line)
+	}
+	if err != nil || w.receipts == nil {
+		return result, err
+	}
+	deadline, _ := w.ctx.Deadline()
+	return awaitOrErr(func(then func(*client.TxnResult, *Problem)) { w.receipts.keepTxn(&txn, result, deadline, then) })
+}
+
+func (g *Gateway) expireLeases(ctx context.Context) {
+	g.leases.Expire(ctx, lease.Expiry{Logger: g.cfg.Logger, Committer: func(ctx context.Context) lease.Committer { return expirysWriter{g, ctx} }})
+}
+
+func (r *rpc) grantLease(q *pb.LeaseGrantRequest) error {
+	r.loggedAs = "lease grant"
+	return r.inSteps(func(context.Context) (proto.Message, error) {
+		l, err := r.leases.Grant(callersWriter{&r.call}, q.ID, q.TTL)
+		return &pb.LeaseGrantResponse{Header: r.header(l.Revision), ID: l.ID, TTL: l.Term}, err
+	})
+}
+
+// permitKeys has the policy judge a right to each of a lease's keys.
+func (r *rpc) permitKeys(keys [][]byte, right func(*rights.Caller, reference.Span) error) error {
+	problem := r.permit(r.Account(), func(c *rights.Caller) (err error) {
+		for _, key := range keys {
+			err = cmp.Or(err, right(c, reference.Only(key)))
+		}
+		return err
+	})
+	if problem != nil {
+		return problem
+	}
+	return nil
+}
+
+func (r *rpc) revokeLease(q *pb.LeaseRevokeRequest) error {
+	r.loggedAs = "lease revoke"
+	return r.inSteps(func(ctx context.Context) (proto.Message, error) {
+		revision, err := r.leases.Revoke(ctx, callersWriter{&r.call}, q.ID, func(keys [][]byte) error { return r.permitKeys(keys, (*rights.Caller).Write) })
+		return &pb.LeaseRevokeResponse{Header: r.header(revision)}, err
+	})
+}
+
+func (r *rpc) describeLease(q *pb.LeaseTimeToLiveRequest) error {
+	r.OnlyReads = true
+	return r.inSteps(func(ctx context.Context) (proto.Message, error) {
+		l, left, err := r.leases.Find(ctx, q.ID)
+		reply := &pb.LeaseTimeToLiveResponse{Header: r.header(l.Revision), ID: q.ID, TTL: left, GrantedTTL: l.Term}
+		if errors.Is(err, lease.ErrNotFound) {
+			reply.TTL = -1
+			return reply, nil
+		}
+		if err == nil && q.Keys {
+			reply.Keys, err = r.leases.Keys(ctx, q.ID)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return reply, r.permitKeys(reply.Keys, func(c *rights.Caller, key reference.Span) error { return c.Read(key) })
+	})
+}
+
+func (r *rpc) listLeases(*pb.LeaseLeasesRequest) error {
+	r.OnlyReads = true
+	return r.inSteps(func(ctx context.Context) (proto.Message, error) {
+		ids, revision, err := r.leases.List(ctx)
+		reply := &pb.LeaseLeasesResponse{Header: r.header(revision)}
+		for _, id := range ids {
+			reply.Leases = append(reply.Leases, &pb.LeaseStatus{ID: id})
+		}
+		return reply, err
+	})
+}
+
+// serveRenewals serves etcd's LeaseKeepAlive. A renewal that fails ends the stream, after which clients send theirs again.
+func (g *Gateway) serveRenewals(ctx context.Context, stream *grpcserver.Stream) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var running sync.WaitGroup
+	for places := make(chan struct{}, mostRenewals); ctx.Err() == nil; {
+		q := new(pb.LeaseKeepAliveRequest)
+		if err := stream.Receive(ctx, q); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			fail(err)
+			break
+		}
+		places <- struct{}{}
+		running.Go(func() {
+			defer func() { <-places }()
+			defer rescue.By(g.cfg.Logger, func() { fail(status.Error(codes.Internal, errBug.Reason)) })
+			if err := g.renew(ctx, stream, q); err != nil {
+				fail(err)
+			}
+		})
+	}
+	running.Wait()
+	return context.Cause(ctx)
+}
+
+func (g *Gateway) renew(ctx context.Context, stream *grpcserver.Stream, q *pb.LeaseKeepAliveRequest) error {
+	if problem := g.permit(stream.Account(), func(c *rights.Caller) error { return judgeRPC(c, q) }); problem != nil {
+		return statusOf(problem)
+	}
+	c := &call{Gateway: g, door: etcdDoor, caller: stream.Call(), deadline: g.deadlineFor(stream.Call().Deadline)}
+	ctx, cancel := context.WithDeadline(ctx, c.deadline)
+	defer cancel()
+	l, err := g.leases.Renew(ctx, renewalsWriter{c}, q.ID)
+	if problem, isProblem := errors.AsType[*Problem](err); errors.Is(err, client.ErrDenied) || isProblem && problem.Outcome == Denied {
+		return status.Error(codes.PermissionDenied, err.Error())
+	} else if err != nil && !errors.Is(err, lease.ErrNotFound) { // even one in doubt is safe to repeat
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	return stream.Send(&pb.LeaseKeepAliveResponse{Header: g.header(l.Revision), ID: q.ID, TTL: l.Term})
+}

@@ -1,0 +1,361 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/lease"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// No shard knows of leases, or takes a range in a transaction. For a Txn with either, the gateway reads the compared keys and picks the branch.
+// It then commits that branch on the condition that they are unchanged, or begins again. Ranges are read afterwards, at the commit's revision.
+
+var (
+	errManyKeys = Invalid.Because("nothing was deleted, as one call writes at most %d keys: `ledgerwatch clear` deletes a prefix in batches", client.MaxTxnKeys)
+	errAmid     = unsupported("a get of a range between two writes to it in one Txn", "put the get first or last")
+)
+
+func needsSteps(q *pb.TxnRequest) bool {
+	needs := func(op *pb.RequestOp) bool {
+		get := op.GetRequestRange()
+		return get != nil && (len(get.RangeEnd) > 0 || hasFilter(get)) || len(op.GetRequestDeleteRange().GetRangeEnd()) > 0 || putNeedsSteps(op.GetRequestPut())
+	}
+	asksLease := func(c *pb.Compare) bool { return c.Target == pb.Compare_LEASE }
+	return slices.ContainsFunc(q.Success, needs) || slices.ContainsFunc(q.Failure, needs) || slices.ContainsFunc(q.Compare, asksLease)
+}
+
+func putNeedsSteps(q *pb.PutRequest) bool {
+	return q.GetLease() != 0 || q.GetIgnoreLease() || q.GetIgnoreValue()
+}
+
+// isListed reports whether a get is served by a listing, and not by the transaction.
+func isListed(q *pb.RangeRequest) bool {
+	return q != nil && (len(q.RangeEnd) > 0 || hasFilter(q) || q.Revision > 0)
+}
+
+// writesIn reports whether any of some requests may write a key of a span.
+func writesIn(requests []*pb.RequestOp, span reference.Span) bool {
+	return slices.ContainsFunc(requests, func(op *pb.RequestOp) bool {
+		var written reference.Span
+		if put := op.GetRequestPut(); put != nil {
+			written = reference.Only(put.Key)
+		} else if q := op.GetRequestDeleteRange(); q != nil {
+			written = spanOf(q.Key, q.RangeEnd)
+		}
+		return max(written.From, span.From) < min(written.To, span.To)
+	})
+}
+
+// checkBranch refuses what no state could make right.
+func checkBranch(branch []*pb.RequestOp) (err error) {
+	for i, op := range branch {
+		get, put := op.GetRequestRange(), op.GetRequestPut()
+		isWrittenIn := func(span reference.Span) (before, after bool) {
+			return writesIn(branch[:i], span), writesIn(branch[i+1:], span)
+		}
+		switch {
+		case isListed(get):
+			if before, after := isWrittenIn(spanOf(get.Key, get.RangeEnd)); before && after && get.Revision <= 0 {
+				return errAmid
+			}
+			err = cmp.Or(err, checkRange(get))
+		case put.GetIgnoreValue() && len(put.Value) > 0:
+			return rpctypes.ErrGRPCValueProvided
+		case put.GetIgnoreLease() && put.Lease != 0:
+			return rpctypes.ErrGRPCLeaseProvided
+		case put != nil:
+			if before, after := isWrittenIn(reference.Only(put.Key)); before || after {
+				return rpctypes.ErrGRPCDuplicateKey
+			}
+			if problem := check(client.Op{Key: put.Key, Value: put.Value}); problem != nil {
+				return statusOf(problem)
+			}
+		case get == nil && op.GetRequestDeleteRange() == nil:
+			return errNested
+		}
+	}
+	return err
+}
+
+func (r *rpc) transactInSteps(q *pb.TxnRequest, reply func(*pb.TxnResponse) proto.Message) error {
+	err := cmp.Or(checkBranch(q.Success), checkBranch(q.Failure))
+	for _, c := range q.Compare {
+		_, bad := parseCompare(c)
+		err = cmp.Or(err, bad)
+	}
+	if err != nil {
+		return err
+	}
+	everything := reference.Span{To: reference.EndOfKeys}
+	r.OnlyReads = !writesIn(q.Success, everything) && !writesIn(q.Failure, everything)
+	return r.inSteps(func(ctx context.Context) (proto.Message, error) {
+		var p *plan
+		err := lease.Retry(ctx, func() (bool, error) {
+			p = &plan{rpc: r, leased: map[lease.ID][][]byte{}}
+			return p.attempt(ctx, q)
+		})
+		if err != nil {
+			return nil, err
+		}
+		response, err := p.respond()
+		switch {
+		case err == nil:
+			return reply(response), nil
+		case p.txn.Writes():
+			return nil, Unknown.Because("outcome unknown only in part: the Txn has applied at revision %d, but its ranges could not be finished (%v)", p.revision, err)
+		}
+		return nil, err
+	})
+}
+
+// A plan is one attempt at such a Txn.
+type plan struct {
+	*rpc
+	succeeded bool
+	branch    []*pb.RequestOp
+	txn       client.Txn
+	leased    map[lease.ID][][]byte
+	starts    []int                     // where each request's actions begin, and then where they end
+	past      map[int]*pb.RangeResponse // by request
+
+	revision uint64 // of the commit, and until then of any listing
+	effects  []client.Effect
+}
+
+// attempt reports whether the branch that it picked has been committed.
+func (p *plan) attempt(ctx context.Context, q *pb.TxnRequest) (isDone bool, err error) {
+	if p.succeeded, err = p.judge(ctx, q.Compare); err != nil {
+		return false, err
+	}
+	p.branch, p.starts, p.past = branchOf(q, p.succeeded), []int{0}, map[int]*pb.RangeResponse{}
+	for i, op := range p.branch {
+		switch {
+		case op.GetRequestRange() != nil:
+			err = p.addGet(i, op.GetRequestRange())
+		case op.GetRequestPut() != nil:
+			err = p.addPut(ctx, op.GetRequestPut())
+		default:
+			err = p.addDelete(op.GetRequestDeleteRange())
+		}
+		if p.starts = append(p.starts, len(p.txn.Then)); err != nil {
+			return false, err
+		}
+	}
+	for id, keys := range p.leased {
+		if err := p.leases.Attach(ctx, &p.txn, id, keys); err != nil {
+			return false, err
+		}
+	}
+	if len(p.txn.If)+len(p.txn.Then) == 0 {
+		return true, nil
+	}
+	result, err := callersWriter{&p.call}.Commit(p.txn)
+	if err != nil || result.Branch != client.Then {
+		return false, err
+	}
+	p.describe(result, false)
+	p.revision, p.effects = result.Revision, result.Effects
+	return true, nil
+}
+
+// rely reads some keys, and makes the commit depend on them.
+func (p *plan) rely(ctx context.Context, keys ...[]byte) ([]*client.Result, error) {
+	found, err := p.leases.GetAll(ctx, keys)
+	for i := 0; err == nil && i < len(keys); i++ {
+		p.txn.If = append(p.txn.If, lease.Unchanged(keys[i], found[i].Revision))
+	}
+	return found, err
+}
+
+func (p *plan) judge(ctx context.Context, comparisons []*pb.Compare) (allHold bool, err error) {
+	keys := make([][]byte, len(comparisons))
+	for i, c := range comparisons {
+		keys[i] = c.Key
+	}
+	found, err := p.rely(ctx, keys...)
+	for i := 0; err == nil && i < len(keys); i++ {
+		if !holds(comparisons[i], effectOf(found[i])) {
+			return false, nil
+		}
+	}
+	return true, err
+}
+
+func holds(q *pb.Compare, e client.Effect) bool {
+	c, _ := parseCompare(q)
+	if q.Target != pb.Compare_LEASE {
+		return c.Holds(&e)
+	}
+	order := cmp.Compare(e.Lease, c.Number)
+	return [...]bool{client.Equal: order == 0, client.NotEqual: order != 0, client.Less: order < 0, client.Greater: order > 0}[c.Relation]
+}
+
+func (p *plan) add(a client.Action, showsPrevious bool) {
+	if showsPrevious {
+		p.txn.Then = append(p.txn.Then, client.Action{Kind: client.Get, Key: a.Key})
+	}
+	p.txn.Then = append(p.txn.Then, a)
+}
+
+func (p *plan) addGet(number int, q *pb.RangeRequest) error {
+	switch span := spanOf(q.Key, q.RangeEnd); {
+	case !isListed(q):
+		p.add(client.Action{Kind: client.Get, Key: q.Key}, false)
+	case span.From < span.To && !(reference.Spans{span}).AreReadable(p.charter(), p.self.ID):
+		return client.ErrDenied
+	case q.Revision > 0:
+		got, problem := p.gather(q)
+		if p.past[number] = got; problem != nil {
+			return problem
+		}
+	}
+	return nil
+}
+
+func (p *plan) addPut(ctx context.Context, q *pb.PutRequest) error {
+	value, id := q.Value, q.Lease
+	if q.IgnoreValue || q.IgnoreLease {
+		found, err := p.rely(ctx, q.Key)
+		if err != nil {
+			return err
+		}
+		old := effectOf(found[0])
+		switch {
+		case !old.Found:
+			return cmp.Or(p.checkLeases(ctx), rpctypes.ErrGRPCKeyNotFound)
+		case q.IgnoreLease && old.Lease != 0 && !p.leases.HasOwn(found[0]):
+			return Denied.Because("denied: the key's lease is another firm's")
+		case q.IgnoreLease:
+			id = old.Lease
+		}
+		if q.IgnoreValue {
+			value = old.Value
+		}
+	}
+	if id != 0 {
+		p.leased[id] = append(p.leased[id], q.Key)
+	}
+	p.add(session.Leased(client.Action{Kind: client.Put, Key: q.Key, Value: value}, id), q.PrevKv)
+	return nil
+}
+
+// checkLeases looks for the leases of the puts so far, since etcd reports the first put that is wrong.
+func (p *plan) checkLeases(ctx context.Context) error {
+	for id := range p.leased {
+		if _, _, err := p.leases.Find(ctx, id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *plan) addDelete(q *pb.DeleteRangeRequest) error {
+	if len(q.RangeEnd) == 0 {
+		p.add(client.Action{Kind: client.Delete, Key: q.Key}, q.PrevKv)
+		return nil
+	}
+	listed, problem := p.gather(&pb.RangeRequest{Key: q.Key, RangeEnd: q.RangeEnd, Revision: int64(p.revision), KeysOnly: true, Limit: client.MaxTxnKeys + 1})
+	switch {
+	case problem != nil:
+		return problem
+	case len(listed.Kvs) > client.MaxTxnKeys:
+		return errManyKeys
+	}
+	p.revision = uint64(listed.Header.Revision)
+	for _, kv := range listed.Kvs {
+		p.add(client.Action{Kind: client.Delete, Key: kv.Key}, q.PrevKv)
+	}
+	return nil
+}
+
+// respond answers each request of the committed branch.
+func (p *plan) respond() (*pb.TxnResponse, error) {
+	response := &pb.TxnResponse{Succeeded: p.succeeded}
+	for i, op := range p.branch {
+		actions, effects := p.txn.Then[p.starts[i]:p.starts[i+1]], p.effects[p.starts[i]:p.starts[i+1]]
+		answer, err := new(pb.ResponseOp), error(nil)
+		switch {
+		case isListed(op.GetRequestRange()):
+			got := new(pb.ResponseOp_ResponseRange)
+			got.ResponseRange, err = p.listAtCommit(i)
+			answer.Response = got
+		case len(op.GetRequestDeleteRange().GetRangeEnd()) > 0:
+			deleted := &pb.DeleteRangeResponse{Header: p.header(p.revision)}
+			countDeleted(deleted, actions, effects)
+			err = p.deleteMissed(op.GetRequestDeleteRange(), deleted)
+			answer.Response = &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: deleted}
+		case showsPrevious(op):
+			answer = p.responseOp(op, p.revision, effects[0], effects[1])
+		default:
+			answer = p.responseOp(op, p.revision, client.Effect{}, effects[0])
+		}
+		if response.Responses = append(response.Responses, answer); err != nil {
+			return nil, err
+		}
+	}
+	response.Header = p.header(p.revision)
+	return response, nil
+}
+
+// listAtCommit reads a range as a request of the branch would have found it. No other write has the commit's revision.
+func (p *plan) listAtCommit(number int) (*pb.RangeResponse, error) {
+	if got := p.past[number]; got != nil {
+		p.revision = cmp.Or(p.revision, uint64(got.Header.Revision))
+		return got, nil
+	}
+	q := proto.CloneOf(p.branch[number].GetRequestRange())
+	if q.Revision = int64(p.revision); p.txn.Writes() && writesIn(p.branch[number+1:], spanOf(q.Key, q.RangeEnd)) {
+		q.Revision--
+	}
+	got, problem := p.gather(q)
+	if problem != nil {
+		return nil, problem
+	}
+	p.revision = cmp.Or(p.revision, uint64(got.Header.Revision))
+	got.Header = p.header(p.revision)
+	return got, nil
+}
+
+func countDeleted(response *pb.DeleteRangeResponse, actions []client.Action, effects []client.Effect) {
+	for i, a := range actions {
+		switch {
+		case !effects[i].Found:
+		case a.Kind == client.Get:
+			response.PrevKvs = append(response.PrevKvs, shownBy(a.Key, effects[i]))
+		default:
+			response.Deleted++
+		}
+	}
+}
+
+// deleteMissed deletes the keys that were created between a range's listing and the commit. One that has been written since stays, as that write follows the delete.
+func (p *plan) deleteMissed(q *pb.DeleteRangeRequest, response *pb.DeleteRangeResponse) error {
+	if len(p.txn.If)+len(p.txn.Then) == 0 { // nothing was committed, so the Txn happened at the listing
+		return nil
+	}
+	missed, problem := p.gather(&pb.RangeRequest{Key: q.Key, RangeEnd: q.RangeEnd, Revision: int64(p.revision), KeysOnly: true})
+	if problem != nil {
+		return problem
+	}
+	for _, kv := range missed.Kvs {
+		late := plan{txn: client.Txn{If: []client.Compare{lease.Unchanged(kv.Key, uint64(kv.ModRevision))}}}
+		late.add(client.Action{Kind: client.Delete, Key: kv.Key}, q.PrevKv)
+		result, err := callersWriter{&p.call}.Commit(late.txn)
+		if err != nil {
+			return Unknown.Because("outcome unknown: %q was created while its range was being deleted, and may be left (%v)", kv.Key, err)
+		}
+		if result.Branch == client.Then {
+			countDeleted(response, late.txn.Then, result.Effects)
+			response.Header = p.header(result.Revision)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,65 @@
+package lease
+
+import "time"
+
+const (
+	// longestGap is the most time between two batches of a watch that counts. One comes each second, so a longer gap is an outage or a pause.
+	longestGap = 3 * time.Second
+	// grace is how long each lease lasts at least after that, unless its term is shorter, so that its holder can reconnect.
+	grace = 15 * time.Second
+	// A term is lengthened by slack, and by one part in drift, which is far more than an honest timer runs fast.
+	slack, drift = 500 * time.Millisecond, 100
+	// forever keeps sums of durations from overflowing.
+	forever = 100 * 365 * 24 * time.Hour
+)
+
+// A countdown knows when leases have run out. It counts only the time in which their shard was heard from, and only from when it saw a renewal,
+// which is after the holder asked for that. So neither a clock nor a delay can shorten a lease.
+type countdown struct {
+	heardAt time.Duration // by the timer
+	counted time.Duration
+	leases  map[ID]*count
+}
+
+type count struct {
+	revision     uint64 // of the renewal
+	term, endsAt time.Duration
+	isEnding     bool
+}
+
+// hear notes that the shard has told of its changes at a time.
+func (c *countdown) hear(now time.Duration) {
+	gap := now - c.heardAt
+	if c.heardAt = now; 0 <= gap && gap <= longestGap {
+		c.counted += gap
+		return
+	}
+	for _, l := range c.leases {
+		l.endsAt = max(l.endsAt, c.counted+padded(min(l.term, grace)))
+	}
+}
+
+func padded(term time.Duration) time.Duration {
+	if term == 0 { // it is closing
+		return 0
+	}
+	return term + term/drift + slack
+}
+
+// see notes a lease's record, which the last hearing has brought.
+func (c *countdown) see(id ID, revision uint64, seconds int64) {
+	if c.leases == nil {
+		c.leases = map[ID]*count{}
+	}
+	if known := c.leases[id]; known == nil || known.revision != revision {
+		term := min(time.Duration(seconds)*time.Second, forever)
+		c.leases[id] = &count{revision: revision, term: term, endsAt: c.counted + padded(term)}
+	}
+}
+
+func (c *countdown) isDue(l *count) bool { return !l.isEnding && l.endsAt <= c.counted }
+
+// left returns how long a lease has by this count, without its padding.
+func (c *countdown) left(l *count, now time.Duration) time.Duration {
+	return max(0, l.endsAt-(padded(l.term)-l.term)-c.counted-min(now-c.heardAt, longestGap))
+}

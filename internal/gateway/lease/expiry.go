@@ -1,0 +1,179 @@
+package lease
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/reference"
+)
+
+const (
+	// lookEvery is how often a gateway that knows of no lease looks for one that another has granted.
+	lookEvery = 5 * time.Second
+	// mostEndings bounds the leases that a gateway ends at once.
+	mostEndings = 64
+	// patience bounds a listing, or the ending of one lease.
+	patience = 10 * time.Second
+)
+
+// An Expiry is what [Book.Expire] needs of its gateway.
+type Expiry struct {
+	// Committer returns one whose calls end with a context.
+	Committer func(context.Context) Committer
+	Logger    *slog.Logger
+}
+
+func (b *Book) termSpan() reference.Span { return reference.Prefix([]byte(b.terms)) }
+
+// rouse has Expire look for leases now.
+func (b *Book) rouse() {
+	select {
+	case b.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Expire ends the firm's leases as they run out, whichever gateway has granted them, until ctx ends.
+func (b *Book) Expire(ctx context.Context, e Expiry) {
+	defer b.expiring.Wait()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-b.wake:
+		case <-time.After(lookEvery):
+		}
+		if err := b.follow(ctx, e); err != nil && ctx.Err() == nil {
+			e.Logger.Debug("cannot follow the firm's leases", "error", err)
+		}
+	}
+}
+
+// follow watches the leases until there are none.
+func (b *Book) follow(ctx context.Context, e Expiry) error {
+	listing, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	records, revision, err := b.listTerms(listing)
+	if err != nil {
+		return err
+	}
+	if b.take(records, true) == 0 {
+		return nil
+	}
+	watcher, err := b.client.Watch(listing, client.Feed{Span: b.termSpan(), After: revision})
+	if err != nil {
+		return err
+	}
+	var ending sync.WaitGroup
+	defer ending.Wait()
+	heard := make(chan struct{}, 1)
+	defer close(heard)
+	ending.Go(func() {
+		for range heard {
+			b.endDue(ctx, e)
+		}
+	})
+	for {
+		batch, err := watcher.Next(ctx)
+		if err != nil {
+			return err
+		}
+		records = records[:0]
+		for i := range batch.Changes {
+			records = append(records, batch.Changes[i].Record)
+		}
+		if b.take(records, false) == 0 {
+			return nil
+		}
+		select {
+		case heard <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// take notes some records of terms, which may be all that there are, and returns the number of leases.
+func (b *Book) take(records []client.Record, areAll bool) int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.counting.hear(b.timer())
+	seen := map[ID]bool{}
+	for i := range records {
+		switch id, ok := b.idOf(records[i].Key); {
+		case !ok:
+		case records[i].Deleted():
+			delete(b.counting.leases, id)
+		default:
+			seen[id] = true
+			b.counting.see(id, records[i].Revision, termIn(records[i].Value))
+		}
+	}
+	if areAll {
+		maps.DeleteFunc(b.counting.leases, func(id ID, _ *count) bool { return !seen[id] })
+	}
+	return len(b.counting.leases)
+}
+
+// endDue tries once to end each lease that has run out. One that has been renewed meanwhile stays.
+func (b *Book) endDue(ctx context.Context, e Expiry) {
+	due := map[ID]*count{}
+	b.mu.Lock()
+	for id, l := range b.counting.leases {
+		if b.counting.isDue(l) {
+			due[id] = l
+		}
+	}
+	b.mu.Unlock()
+	for id, l := range due {
+		select {
+		case b.endings <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
+		if !b.beginEnding(l) {
+			<-b.endings
+			continue
+		}
+		b.expiring.Go(func() {
+			defer func() { <-b.endings }()
+			b.expire(ctx, e, id, l)
+		})
+	}
+}
+
+// beginEnding reports whether a lease is still due, which it is not if there has been an outage since.
+func (b *Book) beginEnding(l *count) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	l.isEnding = b.counting.isDue(l) && b.timer()-b.counting.heardAt <= longestGap
+	return l.isEnding
+}
+
+func (b *Book) expire(ctx context.Context, e Expiry, id ID, l *count) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_, err := b.end(ctx, e.Committer(ctx), id, Unchanged(keyOf(b.terms, id), l.revision), func([][]byte) error { return nil })
+	if err == nil || errors.Is(err, ErrNotFound) {
+		return // the watch will tell
+	}
+	e.Logger.Debug("cannot end a lease yet", "lease", id, "error", err)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	l.isEnding = false
+}
+
+// secondsLeft returns what is left of a lease's term. This gateway may have yet to see its renewal, which is then recent.
+func (b *Book) secondsLeft(id ID, revision uint64, term int64) int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if l := b.counting.leases[id]; l != nil && l.revision == revision && l.term < forever {
+		return int64(b.counting.left(l, b.timer()) / time.Second)
+	}
+	b.rouse()
+	return term - 1
+}

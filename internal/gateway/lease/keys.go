@@ -1,0 +1,138 @@
+package lease
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// One transaction must have room to compare and delete all of a lease's keys.
+const (
+	MaxKeys     = 120
+	MaxKeyBytes = 24 << 10
+)
+
+var errFull = fmt.Errorf("%w: a lease has at most %d keys, of %d KiB in all: grant another", client.ErrInvalid, MaxKeys, MaxKeyBytes>>10)
+
+// A roll is the record of the keys that may have a lease.
+type roll struct {
+	key      []byte
+	revision uint64
+	keys     [][]byte
+}
+
+func (b *Book) readRoll(ctx context.Context, id ID) (*roll, error) {
+	key := keyOf(b.keys, id)
+	got, err := b.get(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	keys := wire.ReadList(wire.NewReader(got.Value), MaxKeys, func(key *[]byte, r *wire.Reader) { *key = r.Bytes(reference.MaxKey) })
+	return &roll{key, got.Revision, slices.DeleteFunc(keys, func(key []byte) bool { return len(key) == 0 })}, nil
+}
+
+func (r *roll) put() client.Action {
+	value := wire.AppendList(nil, r.keys, func(key *[]byte, b []byte) []byte { return wire.AppendBytes(b, *key) })
+	return client.Action{Kind: client.Put, Key: r.key, Value: value}
+}
+
+// add reports whether the roll has had room for some keys. If not, it is unchanged.
+func (r *roll) add(keys [][]byte) bool {
+	all := slices.Concat(r.keys, keys)
+	slices.SortFunc(all, bytes.Compare)
+	all = slices.CompactFunc(all, bytes.Equal)
+	if len(all) > MaxKeys || len(slices.Concat(all...)) > MaxKeyBytes {
+		return false
+	}
+	r.keys = all
+	return true
+}
+
+// prune leaves in a roll the keys that still have the lease, and returns their revisions.
+// It drops any that an amendment has put out of the firm's reach, as in balanced books. Those stay when the lease ends.
+func (b *Book) prune(ctx context.Context, id ID, r *roll) (revisions []uint64, err error) {
+	c := b.client.Charter()
+	candidates := slices.DeleteFunc(r.keys, func(key []byte) bool {
+		mayEnd := func(other charter.ID) bool { return c.Member(other).Firm == b.self.Firm && mayLease(c, other, key) }
+		return !mayEnd(b.self.ID) && !slices.ContainsFunc(c.Clients(), mayEnd)
+	})
+	found, err := b.GetAll(ctx, candidates)
+	if err != nil {
+		return nil, err
+	}
+	r.keys = nil
+	for i, got := range found {
+		if b.HasOwn(got) && session.LeaseIn(got.Salt) == id {
+			r.keys, revisions = append(r.keys, candidates[i]), append(revisions, got.Revision)
+		}
+	}
+	return revisions, nil
+}
+
+// HasOwn reports whether a get has found a key with a lease of this firm. Another firm's may have the same ID.
+func (b *Book) HasOwn(got *client.Result) bool {
+	writer := b.client.Charter().Member(got.Writer)
+	return got.Found && session.LeaseIn(got.Salt) != 0 && writer != nil && writer.Firm == b.self.Firm
+}
+
+func mayLease(c *charter.Charter, who charter.ID, key []byte) bool {
+	return c.May(who, charter.Read, key) && c.May(who, charter.Write, key) && !c.IsInBooks(key) && !IsRecord(c, key)
+}
+
+// Keys returns those that have a lease.
+func (b *Book) Keys(ctx context.Context, id ID) ([][]byte, error) {
+	r, err := b.readRoll(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	_, err = b.prune(ctx, id, r)
+	return r.keys, err
+}
+
+// Attach adds to a transaction what it needs to put some keys with a lease, under Then. If its comparisons fail, begin again.
+func (b *Book) Attach(ctx context.Context, txn *client.Txn, id ID, keys [][]byte) error {
+	c := b.client.Charter()
+	if i := slices.IndexFunc(keys, func(key []byte) bool { return !mayLease(c, b.self.ID, key) }); i >= 0 {
+		return fmt.Errorf("%w (%.100q can have a lease only if this gateway may read and delete it)", client.ErrDenied, keys[i])
+	}
+	r, err := b.readRoll(ctx, id)
+	if err != nil {
+		return err
+	}
+	term, err := b.readTerm(ctx, id)
+	if err != nil {
+		return err
+	}
+	if !r.add(keys) {
+		if _, err := b.prune(ctx, id, r); err != nil {
+			return err
+		} else if !r.add(keys) {
+			return errFull
+		}
+	}
+	isTheSame := client.Compare{Key: keyOf(b.terms, id), Target: client.CreateRevision, Number: int64(term.Created)}
+	txn.If, txn.Then = append(txn.If, isTheSame, Unchanged(r.key, r.revision)), append(txn.Then, r.put())
+	b.spread(c, txn)
+	return nil
+}
+
+// spread makes sure that a transaction has a second shard, if the union has one.
+//
+// Attack: a leader dates a put below a rival's that was already answered, and etcd's locks go to the lowest revision.
+// Defence: a transaction across shards commits above its members' stamps, which one on a single shard need not.
+func (b *Book) spread(c *charter.Charter, txn *client.Txn) {
+	home := c.ShardOf([]byte(b.terms))
+	isElsewhere := func(key []byte) bool { return c.ShardOf(key) != home }
+	for i := 0; c.Shards() > 1 && !slices.ContainsFunc(slices.Collect(txn.Keys), isElsewhere); i++ {
+		if key := fmt.Appendf(nil, "%sstamp/%d", b.prefix, i); isElsewhere(key) {
+			txn.Then = append(txn.Then, client.Action{Kind: client.Get, Key: key})
+		}
+	}
+}

@@ -1,0 +1,224 @@
+// Package lease keeps etcd's leases as ordinary records, under a prefix that only their firm may write. All are in one shard.
+//
+//	term/ID   the lease's term in seconds, or 0 once it is closing. Each renewal writes it again.
+//	keys/ID   the keys that may have the lease. Each put with the lease writes it again, in the put's transaction.
+//
+// A key has the lease for as long as its value's salt names it ([session.LeaseIn]). A lease ends in one transaction with those keys.
+// No record holds a time: each of the firm's gateways counts how long it has seen a term unrenewed (expiry.go), and any may end the lease.
+package lease
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/tuning"
+)
+
+// An ID names a lease within its firm.
+type ID = int64
+
+// The bounds on a term, in seconds, are etcd's. A shorter one is raised.
+const (
+	MinTerm = 2
+	MaxTerm = 9_000_000_000
+)
+
+// The errors of this package. A call that returns one has had no effect.
+var (
+	ErrNotFound  = errors.New("no such lease")
+	ErrExists    = errors.New("the lease exists")
+	ErrLongTerm  = errors.New("the term is too long")
+	ErrContended = fmt.Errorf("%w (its time ran out while others changed the lease or the keys)", client.ErrRefused)
+)
+
+// A Writer makes a single write in the name of a call's caller.
+type Writer interface {
+	Write(client.Op) (*client.Result, error)
+}
+
+// A Committer does so with a transaction.
+type Committer interface {
+	Commit(client.Txn) (*client.TxnResult, error)
+}
+
+// A Book is one gateway's access to its firm's leases. It is safe for concurrent use.
+type Book struct {
+	client      *client.Client
+	self        *charter.Member
+	prefix      string // of all the firm's keys for leases
+	terms, keys string
+	wake        chan struct{}
+	endings     chan struct{} // a place for each that is under way
+	expiring    sync.WaitGroup
+
+	timer    func() time.Duration
+	mu       sync.Mutex
+	counting countdown
+}
+
+// NewBook returns the leases of a client's firm. They end only while [Book.Expire] runs at some gateway of that firm.
+func NewBook(c *client.Client, self *charter.Member) *Book {
+	prefix := c.Charter().LeasesOf(self.Firm)
+	tagged := fmt.Sprintf("%s{leases.%d}", prefix, self.Firm)
+	return &Book{
+		client: c, self: self, prefix: prefix, terms: tagged + "term/", keys: tagged + "keys/",
+		wake: make(chan struct{}, 1), endings: make(chan struct{}, mostEndings), timer: tuning.StartTimer(),
+	}
+}
+
+// IsRecord reports whether a key belongs to some firm's leases. An account of balanced books never does.
+func IsRecord(c *charter.Charter, key []byte) bool {
+	const prefix = charter.LeasesPrefix
+	return len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix && !c.IsInBooks(key)
+}
+
+func keyOf(prefix string, id ID) []byte { return fmt.Appendf(nil, "%s%016x", prefix, uint64(id)) }
+
+func (b *Book) idOf(termKey []byte) (ID, bool) {
+	id, err := strconv.ParseUint(string(termKey[len(b.terms):]), 16, 64)
+	return ID(id), err == nil && len(termKey) == len(b.terms)+16
+}
+
+// termIn returns 0 for a lease that is absent or closing.
+func termIn(value []byte) int64 {
+	seconds, _ := strconv.ParseInt(string(value), 10, 64)
+	return min(max(seconds, 0), MaxTerm)
+}
+
+// A Lease is what a call has found.
+type Lease struct {
+	ID       ID
+	Term     int64  // in seconds
+	Revision uint64 // at which it was so
+}
+
+// Grant makes a lease. With an ID of 0 it draws one.
+func (b *Book) Grant(w Writer, id ID, term int64) (Lease, error) {
+	if term > MaxTerm {
+		return Lease{}, ErrLongTerm
+	}
+	for id == 0 {
+		id = rand.Int64()
+	}
+	term = max(term, MinTerm)
+	defer b.rouse()
+	wrote, err := w.Write(client.Op{Kind: client.Put, Key: keyOf(b.terms, id), Value: strconv.AppendInt(nil, term, 10), If: true})
+	switch {
+	case err != nil:
+		return Lease{}, err
+	case wrote.Conflict:
+		return Lease{}, ErrExists
+	}
+	return Lease{id, term, wrote.Index}, nil
+}
+
+// Renew begins a lease's term again.
+func (b *Book) Renew(ctx context.Context, w Writer, id ID) (l Lease, err error) {
+	err = Retry(ctx, func() (bool, error) {
+		key := keyOf(b.terms, id)
+		got, err := b.readTerm(ctx, id)
+		if err != nil {
+			return false, err
+		}
+		wrote, err := w.Write(client.Op{Kind: client.Put, Key: key, Value: got.Value, If: true, Expect: got.Revision})
+		if err != nil {
+			return false, err
+		}
+		if !wrote.Conflict {
+			l = Lease{id, termIn(got.Value), wrote.Index}
+		}
+		return !wrote.Conflict, nil
+	})
+	return l, err
+}
+
+// readTerm returns the record of a lease that is neither absent nor closing.
+func (b *Book) readTerm(ctx context.Context, id ID) (*client.Result, error) {
+	got, err := b.get(ctx, keyOf(b.terms, id))
+	if err == nil && termIn(got.Value) == 0 {
+		err = ErrNotFound
+	}
+	return got, err
+}
+
+// Find returns a lease, and the seconds that it has left by this gateway's count.
+func (b *Book) Find(ctx context.Context, id ID) (l Lease, left int64, err error) {
+	got, err := b.readTerm(ctx, id)
+	if err != nil {
+		return l, 0, err
+	}
+	l = Lease{id, termIn(got.Value), got.Index}
+	return l, b.secondsLeft(id, got.Revision, l.Term), nil
+}
+
+// List returns all the firm's leases, and the revision at which it had them.
+func (b *Book) List(ctx context.Context) (ids []ID, revision uint64, err error) {
+	records, revision, err := b.listTerms(ctx)
+	for i := range records {
+		if id, ok := b.idOf(records[i].Key); ok && termIn(records[i].Value) > 0 {
+			ids = append(ids, id)
+		}
+	}
+	return ids, revision, err
+}
+
+func (b *Book) listTerms(ctx context.Context) (records []client.Record, revision uint64, err error) {
+	for wanted := (client.Range{Span: b.termSpan(), Limit: client.MaxLimit}); ; {
+		page, err := b.client.Range(ctx, wanted)
+		if unfinished, is := errors.AsType[*client.UnfinishedError](err); is && ctx.Err() == nil {
+			records, wanted = append(records, unfinished.Records...), unfinished.Next
+			continue
+		} else if err != nil {
+			return nil, 0, err
+		}
+		if records, wanted = append(records, page.Records...), page.Next; !page.More {
+			return records, page.Revision, nil
+		}
+	}
+}
+
+func (b *Book) get(ctx context.Context, key []byte) (*client.Result, error) {
+	return b.client.Do(ctx, client.Op{Kind: client.Get, Key: key, NoReceipt: true})
+}
+
+// GetAll reads some keys at once. They are no snapshot, so a transaction that relies on one must check that it is [Unchanged].
+func (b *Book) GetAll(ctx context.Context, keys [][]byte) ([]*client.Result, error) {
+	var reading errgroup.Group
+	found := make([]*client.Result, len(keys))
+	for i, key := range keys {
+		reading.Go(func() (err error) {
+			found[i], err = b.get(ctx, key)
+			return err
+		})
+	}
+	return found, reading.Wait()
+}
+
+// Unchanged returns the comparison that holds while a key is at a revision, where 0 means absent.
+func Unchanged(key []byte, revision uint64) client.Compare {
+	return client.Compare{Key: key, Target: client.ModRevision, Number: int64(revision)}
+}
+
+// Retry repeats an attempt that others have got in the way of, after random pauses that grow.
+func Retry(ctx context.Context, attempt func() (isDone bool, err error)) error {
+	const first, longest = time.Millisecond, 200 * time.Millisecond
+	for pause := first; ; pause = min(2*pause, longest) {
+		if isDone, err := attempt(); isDone || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ErrContended
+		case <-time.After(rand.N(pause)):
+		}
+	}
+}
