@@ -45,14 +45,12 @@ func TestALeaseEndsWithItsKeysThoughItsGatewayIsGone(t *testing.T) {
 	renewedAt := time.Now()
 	must(holder.KeepAliveOnce(ctx, id))
 	stop()
-	for batch := range c.Watch(ctx, "", etcd.WithPrefix(), etcd.WithRev(put.Header.Revision), etcd.WithFilterPut()) {
-		if took := time.Since(renewedAt); took < term*time.Second {
-			t.Errorf("the lease ended %v after its renewal", took)
-		}
-		if e := batch.Events; len(e) != 2 || e[0].Kv.ModRevision != e[1].Kv.ModRevision {
-			t.Errorf("its end was: %v", e)
-		}
-		break
+	batch := <-c.Watch(ctx, "", etcd.WithPrefix(), etcd.WithRev(put.Header.Revision), etcd.WithFilterPut())
+	if took := time.Since(renewedAt); took < term*time.Second {
+		t.Errorf("the lease ended %v after its renewal", took)
+	}
+	if e := batch.Events; len(e) != 2 || e[0].Kv.ModRevision != e[1].Kv.ModRevision {
+		t.Errorf("its end was: %v", e)
 	}
 	if countOf(t, c, "") != 1 || must(c.TimeToLive(ctx, id)).TTL != -1 {
 		t.Errorf("what is left: %v", must(c.Get(ctx, "", etcd.WithPrefix())).Kvs)

@@ -125,6 +125,10 @@ func otherRows() []row {
 	rows := []row{
 		{outcome: gateway.OK, rpc: new(pb.MemberListRequest)}, {outcome: gateway.OK, rpc: new(pb.StatusRequest)},
 		{outcome: gateway.OK, rpc: new(pb.AlarmRequest)}, {outcome: gateway.OK, rpc: new(health.HealthCheckRequest)},
+		{outcome: gateway.OK, rpc: &pb.LeaseGrantRequest{ID: 1, TTL: anHour}}, {outcome: gateway.OK, rpc: &pb.LeaseTimeToLiveRequest{ID: 1}},
+		{outcome: gateway.OK, rpc: new(pb.LeaseLeasesRequest)}, {outcome: gateway.OK, rpc: &pb.LeaseRevokeRequest{ID: 1}},
+		{outcome: gateway.Refused, rpcCode: codes.Unavailable, rpc: new(pb.LeaseGrantRequest)},
+		{outcome: gateway.Refused, rpcCode: codes.Unavailable, rpc: &pb.LeaseRevokeRequest{ID: 1}},
 	}
 	add := func(outcome gateway.Outcome, code int, requests ...string) {
 		for _, request := range requests {
@@ -149,6 +153,8 @@ var methodOf = map[string]string{
 	"DeleteRangeRequest": pb.KV_DeleteRange_FullMethodName, "TxnRequest": pb.KV_Txn_FullMethodName,
 	"MemberListRequest": pb.Cluster_MemberList_FullMethodName, "StatusRequest": pb.Maintenance_Status_FullMethodName,
 	"AlarmRequest": pb.Maintenance_Alarm_FullMethodName, "HealthCheckRequest": health.Health_Check_FullMethodName,
+	"LeaseGrantRequest": pb.Lease_LeaseGrant_FullMethodName, "LeaseRevokeRequest": pb.Lease_LeaseRevoke_FullMethodName,
+	"LeaseTimeToLiveRequest": pb.Lease_LeaseTimeToLive_FullMethodName, "LeaseLeasesRequest": pb.Lease_LeaseLeases_FullMethodName,
 }
 
 func TestTheTableHasEveryRouteAndOutcome(t *testing.T) {

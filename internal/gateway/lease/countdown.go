@@ -35,8 +35,12 @@ func (c *countdown) hear(now time.Duration) {
 		return
 	}
 	for _, l := range c.leases {
-		l.endsAt = max(l.endsAt, c.counted+padded(min(l.term, grace)))
+		c.reprieve(l)
 	}
+}
+
+func (c *countdown) reprieve(l *count) {
+	l.endsAt = max(l.endsAt, c.counted+padded(min(l.term, grace)))
 }
 
 func padded(term time.Duration) time.Duration {

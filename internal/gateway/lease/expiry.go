@@ -165,6 +165,7 @@ func (b *Book) expire(ctx context.Context, e Expiry, id ID, l *count) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	l.isEnding = false
+	b.counting.reprieve(l) // whatever stopped this may have stopped its renewals
 }
 
 // secondsLeft returns what is left of a lease's term. This gateway may have yet to see its renewal, which is then recent.
