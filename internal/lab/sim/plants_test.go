@@ -194,5 +194,6 @@ var plants = []plant{
 	aimed("answer-waits", "TestWideIntervalsOnOneShardReorderNoWrite", always(sessionTime, "if «w.until <= uint64(s.earliest())» {")),
 	aimed("leader-waits", "TestAFloorInTheFutureDelaysNoOtherClient", always(clocks, "«latest != 0 && highest <= latest»")),
 	aimed("follower-waits", "TestALeaderThatDatesEntriesAheadTakesNoShardThere", always(clocks, "«highest <= timeless»")),
-	aimed("inherited", "TestASnapshotMissesNoWriteOfAShardThatWasAhead", never("internal/server/claims.go", "«a.Fresh»")),
+	aimed("inherited", "TestASnapshotMissesNoWriteOfAShardThatWasAhead", never("internal/server/claims.go", "«a.Fresh»"),
+		never("internal/server/claims.go", "«q.Oldest() < max(c.Compacted(), m.ReadableFrom())»")),
 }
