@@ -16,12 +16,12 @@ import (
 // The moments of a round's steps, in hundredths of it.
 const (
 	// A server sweeps for calls, and then for entries and late calls. It sweeps for vouches only if its owner asks.
-	callsAt, entriesAt, vouchesAt moment = 0, 36, 78
-	// A client hears the answers to its reads, sends, and hears the replies to its writes.
-	answersAt, sendsAt, repliesAt moment = 38, 75, 94
+	callsAt, entriesAt, vouchesAt moment = 0, 38, 82
+	// A client hears the answers to its reads, sends, hears what has come late, and hears the replies to its writes.
+	answersAt, sendsAt, lateAt, repliesAt moment = 36, 66, 72, 2
 )
 
-var serverSteps, clientSteps = []moment{callsAt, entriesAt}, []moment{answersAt, sendsAt, repliesAt}
+var serverSteps, clientSteps = []moment{callsAt, entriesAt}, []moment{answersAt, sendsAt, lateAt, repliesAt}
 
 // A moment recurs in every round.
 type moment int
@@ -66,7 +66,7 @@ func stepBetween(last, now time.Time, round time.Duration, isServer bool) Step {
 		return false
 	}
 	if !isServer {
-		return Step{Sends: hasCome(sendsAt), hearsServers: hasCome(answersAt, repliesAt)}
+		return Step{Sends: hasCome(sendsAt), hearsServers: hasCome(answersAt, lateAt, repliesAt)}
 	}
 	s := Step{HoldsSync: hasCome(callsAt) && !hasCome(entriesAt), hearsClients: hasCome(serverSteps...)}
 	s.hearsServers = s.hearsClients || hasCome(vouchesAt)
