@@ -95,6 +95,11 @@ func (r *Reader) Earliest(now time.Duration) reference.Time {
 	return r.passed
 }
 
+// HasPassed reports whether earliest has reached t. Most revisions are old, and need no look at the bounds.
+func (r *Reader) HasPassed(now time.Duration, t reference.Time) bool {
+	return t <= r.passed || t <= r.Earliest(now)
+}
+
 func (r *Reader) earliest(now time.Duration) reference.Time {
 	lowers := make([]reference.Time, 0, usualFirms)
 	for i := range r.bounds {

@@ -44,6 +44,10 @@ func (s *Session) clock() *clock.Reader {
 
 func (s *Session) earliest() reference.Time { return s.clock().Earliest(s.host.Now()) }
 
+func (s *Session) hasPassed(revision uint64) bool {
+	return s.clock().HasPassed(s.host.Now(), reference.Time(revision))
+}
+
 // latest returns a time that no answered revision has passed, if the session knows one.
 func (s *Session) latest() (reference.Time, bool) { return s.clock().Latest(s.host.Now()) }
 
@@ -92,7 +96,7 @@ func (r *reading) wait(until uint64, then func()) timeWait {
 
 // whenPassed ends a wait once its revision may be shown. Every answer goes through here.
 func (s *Session) whenPassed(w timeWait) {
-	if w.until <= uint64(s.earliest()) {
+	if s.hasPassed(w.until) {
 		w.then(nil)
 	} else {
 		s.addWait(&s.time.forPassed, w)

@@ -191,7 +191,7 @@ var plants = []plant{
 		before("reference/floors.go", "return q.Time", "return 0"), before(clocks, "if latest != 0 && highest <= latest {", "highest = 0")),
 	aimed("fresh-polls", "TestAThawedSessionTakesNoStaleSnapshot",
 		before(sessionTime, "s.addWait(&s.time.forLatest, r.wait(", "if latest, ok := s.latest(); ok { then(uint64(latest)); return }")).in("./internal/session"),
-	aimed("answer-waits", "TestWideIntervalsOnOneShardReorderNoWrite", always(sessionTime, "if «w.until <= uint64(s.earliest())» {")),
+	aimed("answer-waits", "TestWideIntervalsOnOneShardReorderNoWrite", always(sessionTime, "if «s.hasPassed(w.until)» {")),
 	aimed("leader-waits", "TestAFloorInTheFutureDelaysNoOtherClient", always(clocks, "«latest != 0 && highest <= latest»")),
 	aimed("follower-waits", "TestALeaderThatDatesEntriesAheadTakesNoShardThere", always(clocks, "«highest <= timeless»")),
 	aimed("inherited", "TestASnapshotMissesNoWriteOfAShardThatWasAhead", never("internal/server/claims.go", "«a.Fresh»"),
