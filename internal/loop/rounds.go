@@ -9,19 +9,19 @@ import (
 
 // Busy processes work in rounds, which begin at the same moments of the wall clock everywhere. Clients send just before a round
 // begins. Servers then take all those calls together, then all the entries that the calls have caused, and sync once for both.
-// So a write takes about one round, where it would wait at each hop for batches that begin at any time (journal/rounds.md).
+// So a write takes a round or two, where it would wait at each hop for batches that begin at any time (journal/rounds.md).
 //
 // Clocks bear only on speed. A frame that misses its step is read at a later one.
 
 // The moments of a round's steps, in hundredths of it.
 const (
 	// A server sweeps for calls, and then for entries and late calls. It sweeps for vouches only if its owner asks.
-	callsAt, entriesAt, vouchesAt moment = 0, 38, 82
-	// A client hears the answers to its reads, sends, hears what has come late, and hears the replies to its writes.
-	answersAt, sendsAt, lateAt, repliesAt moment = 36, 66, 72, 2
+	callsAt, entriesAt, vouchesAt moment = 0, 38, 84
+	// A client hears the answers to its reads, sends, and hears the replies to its writes.
+	answersAt, sendsAt, repliesAt moment = 36, 68, 2
 )
 
-var serverSteps, clientSteps = []moment{callsAt, entriesAt}, []moment{answersAt, sendsAt, lateAt, repliesAt}
+var serverSteps, clientSteps = []moment{callsAt, entriesAt}, []moment{answersAt, sendsAt, repliesAt}
 
 // A moment recurs in every round.
 type moment int
@@ -66,7 +66,7 @@ func stepBetween(last, now time.Time, round time.Duration, isServer bool) Step {
 		return false
 	}
 	if !isServer {
-		return Step{Sends: hasCome(sendsAt), hearsServers: hasCome(answersAt, lateAt, repliesAt)}
+		return Step{Sends: hasCome(sendsAt), hearsServers: hasCome(answersAt, repliesAt)}
 	}
 	s := Step{HoldsSync: hasCome(callsAt) && !hasCome(entriesAt), hearsClients: hasCome(serverSteps...)}
 	s.hearsServers = s.hearsClients || hasCome(vouchesAt)

@@ -148,14 +148,19 @@ type Batch struct {
 	own   []own
 }
 
-// IsAwaited reports whether the batch has statements that leave only once it is synced.
-func (b *Batch) IsAwaited() bool {
-	return slices.ContainsFunc(b.lists, func(l *list) bool { return l.when == afterSync })
-}
-
 // NeedsSync reports whether anything waits for the batch to be synced.
 func (b *Batch) NeedsSync() bool {
-	return b.IsAwaited() || slices.ContainsFunc(b.own, func(o own) bool { return o.needsSync })
+	for _, l := range b.lists {
+		if l.when == afterSync {
+			return true
+		}
+	}
+	for _, o := range b.own {
+		if o.needsSync {
+			return true
+		}
+	}
+	return false
 }
 
 // Release appends the frames that leave before the sync, or else those that leave after it, and gives back the server's own statements of that time.
