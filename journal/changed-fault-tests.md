@@ -43,3 +43,22 @@ The 183 scenarios that CI could draw then were played with seed 1, up to six at 
 Only `firm-returns` broke a promise: a returned server was still filling after 60 s (H2110). Side by side it then took 42 s, and 51 s at 63a61d31. So the margin is as thin as before, and CI does not draw it.
 
 `mixed-time` twice had its wide probe refused for a minute (H1502), with several unions on four cores. On 32 it held at seeds 1 to 3.
+
+## A later reading: marks, one scheduler, one way to wait, and archives
+
+Every test that differs from 198e74b0 was read against it, by one who had written none of those changes. Two names went, and each has a successor with the same load and limits: `TestAWaitEndsSoonAfterItsClient` and `TestManyNarrowRivalsAreAllMade`.
+
+**Put back.** `TestABusyShardIsNotRefusedBecauseAllAnswersAreLate` and `TestLateAnswersAloneAreNoOverload` had been given servers that grant credit. They pass without, as they did before, so they play that again. Only the test of answers that take a second has credit, and it was a known failure before.
+
+**What demands less, because the design gives less.**
+
+| Test | What it no longer demands | Why |
+|---|---|---|
+| The check from outside, promises 26 and 64 | Three firms' signatures on a comparison of values that fails. Two must sign its key. | A transaction that only reads is a snapshot. |
+| `TestSequencesOfDisasters…` | That salvage files outlast later disasters on the servers alone. Its operator copies them after each. | A file on one machine never did, at 4 seeds of 1,002. Every owed key must still come back. |
+| `TestNoCreditOvertakesAnUndecidedShortfall` | That the credit waits, if the short payment has been aborted. | An undecided payment now gives way. Its plant must still be noticed. |
+| `TestALongLineTurnsAwayItsOwnFirmOnly` | That a queue which has stood for 150 ms turns calls away. | Calls carry deadlines: `TestACallWhoseCallerHasGivenUpIsDropped`. |
+| The simulator's `isAway` | An entry within 2 s. An idle shard needs one in its present epoch and within 65 s, and every member's word that it serves. | Idle shards sleep. Each has taken a write since the storm. |
+| The tests of H1502 and H3342 | That a wide reader gets locks. | It takes none. `TestNoBusyWriterIsRefused` and `TestFortyEightBusyAccountsSettleInOneTransaction` make the demand of wide writers. |
+
+**As strict or stricter:** the scheduler's tests of shares, `TestAServerTakesNoSeatWhileItIsBusyCatchingUp`, `TestAFalseAccountOfADiskCostsARestoreOnlyASecondAmendment`, the judge of several setbacks, and the disk's tests of lost power.
