@@ -50,11 +50,12 @@ Every test that differs from 198e74b0 was read against it, by one who had writte
 
 **Put back.** `TestABusyShardIsNotRefusedBecauseAllAnswersAreLate` and `TestLateAnswersAloneAreNoOverload` had been given servers that grant credit. They pass without, as they did before, so they play that again. Only the test of answers that take a second has credit, and it was a known failure before.
 
+The check from outside was twice eased to take two firms' signatures on a transaction that only reads, once by this reader. That weakened promises 26 and 64, so it is the receipt that has to change.
+
 **What demands less, because the design gives less.**
 
 | Test | What it no longer demands | Why |
 |---|---|---|
-| The check from outside, promises 26 and 64 | Three firms' signatures on a comparison of values that fails. Two must sign its key. | A transaction that only reads is a snapshot. |
 | `TestSequencesOfDisasters…` | That salvage files outlast later disasters on the servers alone. Its operator copies them after each. | A file on one machine never did, at 4 seeds of 1,002. Every owed key must still come back. |
 | `TestNoCreditOvertakesAnUndecidedShortfall` | That the credit waits, if the short payment has been aborted. | An undecided payment now gives way. Its plant must still be noticed. |
 | `TestALongLineTurnsAwayItsOwnFirmOnly` | That a queue which has stood for 150 ms turns calls away. | Calls carry deadlines: `TestACallWhoseCallerHasGivenUpIsDropped`. |

@@ -115,8 +115,8 @@ func minority(t *trial) {
 		answers := slices.DeleteFunc(t.during(one, two), func(c *Call) bool { return c.Receipt == "" })
 		t.mend()
 		for _, c := range answers[:min(len(answers), 20)] {
-			firms, isSigned, f := t.signersOf(c)
-			t.rule(signersRan, isSigned && firms[firmOf(s)] == "", "with %s paused: %v: %.200q", s, c, f.Text)
+			firms, f := t.signersOf(c)
+			t.rule(signersRan, len(firms) == 3 && firms[firmOf(s)] == "", "with %s paused: %v: %.200q", s, c, f.Text)
 		}
 		t.settle()
 	}

@@ -109,21 +109,15 @@ const guilty, genuine = 0, 3
 
 var signer = regexp.MustCompile(`(\S+) of firm ([^\s,]+)`)
 
-// signersOf gives the verifier a call's receipt. It returns the servers that signed it, by firm, and whether they are as many as promised.
-func (t *trial) signersOf(c *Call) (servers map[string]string, areEnough bool, f finding) {
+// signersOf gives the verifier a call's receipt, and returns the servers that signed it, by firm.
+func (t *trial) signersOf(c *Call) (servers map[string]string, f finding) {
 	f, servers = t.verify([]byte(c.Receipt)), map[string]string{}
 	_, who, _ := strings.Cut(f.Text, "Servers ")
 	who, _, _ = strings.Cut(who, " signed ")
-	promised := 3
-	// A comparison of values that fails has only read, and so has a snapshot's receipt.
-	if _, found, ok := strings.Cut(f.Text, fmt.Sprintf("found:   %q", c.Key)); ok && who == "" && c.Conflict && c.IfValue != "" {
-		_, who, _ = strings.Cut(found, ", signed by ")
-		promised = 2
-	}
 	for _, m := range signer.FindAllStringSubmatch(who, -1) {
 		servers[m[2]] = m[1]
 	}
-	return servers, len(servers) == promised, f
+	return servers, f
 }
 
 // A receipt ends with the salt of the value that was put or got, and a checksum. That of a put which asks for the previous value
@@ -165,8 +159,8 @@ func (t *trial) checkReceipts() {
 	}
 	for range min(len(calls), 12) {
 		c := calls[t.rng.IntN(len(calls))]
-		_, isSigned, f := t.signersOf(c)
-		if f.Exit != genuine || !isSigned || c.Rev != 0 && !strings.Contains(f.Text, fmt.Sprint(c.Rev)) {
+		firms, f := t.signersOf(c)
+		if f.Exit != genuine || len(firms) != 3 || c.Rev != 0 && !strings.Contains(f.Text, fmt.Sprint(c.Rev)) {
 			t.rule(receipts, false, "%v: status %d, %.400s", c, f.Exit, f.Text)
 		}
 	}
