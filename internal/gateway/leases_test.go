@@ -232,6 +232,11 @@ func TestNoTwoHoldersOfALockPassAGuardedWrite(t *testing.T) {
 	}
 	cancel()
 	workers.Wait()
+	checkCounts(t, c, began)
+}
+
+// checkCounts demands that each guarded write has added 1, and that none came from a holder after its successor's.
+func checkCounts(t *testing.T, c *etcd.Client, began int64) {
 	last := must(c.Get(t.Context(), "count")).Kvs[0]
 	var count, holder int64
 	for batch := range c.Watch(t.Context(), "count", etcd.WithRev(began+1)) {
