@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/internal/gateway/lease"
@@ -98,7 +99,10 @@ func (r *rpc) gather(q *pb.RangeRequest) (*pb.RangeResponse, *Problem) {
 	}
 	stopsAtLimit := isInOrder && q.Limit > 0 && !q.CountOnly && !hasFilter(q)
 	response := new(pb.RangeResponse)
-	held, reserved := 0, 0
+	held, reserved, spare := 0, 0, 0
+	if leases := reference.Prefix([]byte(charter.LeasesPrefix)); wanted.Span.From < leases.To && leases.From < wanted.Span.To {
+		spare = 1 // a page's "more" may be only hidden records, so it takes a record over the limit to tell
+	}
 	defer func() { r.Release(max(0, reserved-held)) }() // a Txn gathers many
 	for hasEnded := false; !hasEnded; {
 		more := max(0, held+roomFor(wanted)-reserved)
@@ -106,17 +110,20 @@ func (r *rpc) gather(q *pb.RangeRequest) (*pb.RangeResponse, *Problem) {
 			return nil, front.ErrCrowded
 		}
 		if stopsAtLimit {
-			wanted.Limit = int(min(max(q.Limit-response.Count, 1), client.MaxLimit))
+			wanted.Limit = int(min(max(q.Limit-response.Count, 1), client.MaxLimit-int64(spare))) + spare
 		}
 		page, problem := r.page(wanted)
 		if problem != nil {
 			return nil, problem
 		}
-		page.Records = slices.DeleteFunc(page.Records, func(record client.Record) bool { return r.hides(record.Key) })
+		all := len(page.Records)
+		if page.Records = slices.DeleteFunc(page.Records, func(record client.Record) bool { return r.hides(record.Key) }); len(page.Records) < all {
+			spare = client.MaxLimit
+		}
 		if held = addPage(response, q, page.Listing, isInOrder); held > maxRangeBytes {
 			return nil, errLongRange
 		}
-		if stopsAtLimit && page.More && page.passed == nil && response.Count == q.Limit {
+		if stopsAtLimit && spare == 0 && page.More && page.passed == nil && response.Count == q.Limit {
 			response.More, response.Count = true, q.Limit+1
 		}
 		response.Header, wanted, hasEnded = r.header(page.Revision), page.Next, !page.More || isInOrder && response.More

@@ -93,6 +93,9 @@ func TestOnlyItsFirmUsesALease(t *testing.T) {
 			t.Errorf("another firm's delete of %q: %v", r.Key, err)
 		}
 	}
+	if got := must(c.Get(ctx, "", etcd.WithPrefix(), etcd.WithLimit(1))); got.More || got.Count != 1 {
+		t.Errorf("etcd's listing counts the lease's records: %v", got)
+	}
 	if len(records) != 2 {
 		t.Errorf("the lease has the records %v", records)
 	}

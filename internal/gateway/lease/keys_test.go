@@ -1,0 +1,27 @@
+package lease
+
+import (
+	"fmt"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/client"
+)
+
+// Only then does it take stamps, which keep a leader from dating it back.
+func TestAPutWithALeaseHasTwoShards(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 4)
+	b := &Book{prefix: c.LeasesOf(0), terms: c.LeasesOf(0) + "{tag}term/"}
+	for i := range 50 {
+		txn := client.Txn{If: []client.Compare{{Key: keyOf(b.terms, 1)}}, Then: []client.Action{{Kind: client.Put, Key: fmt.Append(nil, i)}}}
+		b.spread(c, &txn)
+		shards := map[charter.Shard]bool{}
+		for key := range txn.Keys {
+			shards[c.ShardOf(key)] = true
+		}
+		if len(shards) != 2 {
+			t.Errorf("the put of %d has the shards %v", i, shards)
+		}
+	}
+}
