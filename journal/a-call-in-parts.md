@@ -49,7 +49,7 @@ The machine was busy with other work, so these are shares of profiles, from one 
 
 ## What failed, or was left
 
-- **Pinning each server to a core,** in the hope of warm caches: 76 µs against 75 to 84. A thread of its own for the deciding goroutine met only a host that withheld a third of its time.
+- **Pinning each server to a core,** in the hope of warm caches: 76 µs against 72 to 85. A thread of its own for the deciding goroutine met only a host that withheld a third of its time.
 - **Two signatures in a batch** take 101 µs, and 95 one by one. Four take 39 each, and sixteen 31.
 - **Holding a processor during each sync** at the peak: the monitor thread fell from 1.2% of a core to 0.8%, and a call cost 75 µs against 72.
 - **More garbage between the clients' collections** changed nothing, since theirs had reached its bound.
@@ -57,5 +57,5 @@ The machine was busy with other work, so these are shares of profiles, from one 
 
 ## The roofline
 
-The limit is still about 18 µs a call, by counts and hot loops. Rounds of 12 ms add about 2 ms each in signatures, syncs, sockets and wake-ups, or 20 µs a call. Each step runs two or three times slower than in a hot loop, as it finds its code and data in no cache.
+The limit is still about 18 µs a call, by counts and hot loops. By the shares above, rounds of 12 ms add about 2 ms each in signatures, syncs, sockets and wake-ups, or 20 µs a call. Each step runs two or three times slower than in a hot loop, as it finds its code and data in no cache.
 What is left is many parts of 1%. To halve it would take a shard's state in one block of memory, with no allocation on the way of a write, which is a new store and a new machine for the rules.
