@@ -44,3 +44,5 @@ The machine's load was about 180 on 32 cores throughout. The three seconds hold 
 - **A stall.** A restore whose first server had since gone back to a frozen disk counted as under way for an hour (`TestARestoreIsAdvisedAgainIfItsFirstServerHasGoneBack`).
 - Salvage files were lost with their machines in a later disaster. A server now copies them into its archive, and the test's operator collects them as the guide says.
 - The rest lacked old versions, as above. Where the archive itself begins at a checkpoint, the members still fill until the gone servers are evicted, which the test's operator now does.
+
+With those mends all 1,002 pass. In seed 404 of the storms, the servers rightly held up a restore that the simulated firms had signed below an earlier era's trail. Those firms now take the base that the commands would.

@@ -171,6 +171,7 @@ func (l *ledger) noteTail() {
 	if left.Rank(l.w.checker, accounts); left.Best().Base.Compare(l.tail) > 0 {
 		l.tail = left.Best().Base
 	}
+	l.shown = left.Best().Base.Point
 }
 
 // bestBase returns that tail, or else the newest receipt that any disk has the records for, with its server and two of other firms.
@@ -180,6 +181,8 @@ func (l *ledger) bestBase() (seats []string, base string) {
 		c := l.synced(m.disk)
 		if l.tail.Era == l.present.Era && c.MayBeginAt(l.tail.Point) {
 			return l.tail.Point
+		} else if l.shown.Index > 0 && l.leadsTo(l.shown, l.end()) && c.MayBeginAt(l.shown) { // the disks with that tail are lost too, and this may be an earlier era's
+			return l.shown
 		}
 		return c.Held().Point
 	}

@@ -27,7 +27,8 @@ type ledger struct {
 	discarded []chain.Process // members whose copy an operator has deleted
 	movedAt   time.Duration   // when the line last grew, or an epoch began
 	followed  book
-	tail      ranking.Rank // the best base that any status has shown
+	tail      ranking.Rank    // the best base that any status has shown
+	shown     reference.Point // the best base that the disks show now
 }
 
 // A claim is what the vouches of a receipt have in common.
