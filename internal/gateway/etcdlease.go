@@ -4,27 +4,19 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
-	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/accesslog"
-	"quayside.example/ledgerwatch/internal/gateway/grpcserver"
 	"quayside.example/ledgerwatch/internal/gateway/lease"
-	"quayside.example/ledgerwatch/internal/gateway/rescue"
 	"quayside.example/ledgerwatch/internal/gateway/rights"
 	"quayside.example/ledgerwatch/reference"
 )
-
-// mostRenewals bounds those that are under way on one stream. A client sends all its leases' on one.
-const mostRenewals = 512
 
 var errNoRepeats = Invalid.Because("a lease, a range in a Txn and a delete of a range take no idempotency key: guard the Txn by a comparison instead")
 
@@ -83,13 +75,6 @@ func (w callersWriter) Write(op client.Op) (*client.Result, error) {
 
 func (w callersWriter) Commit(txn client.Txn) (*client.TxnResult, error) {
 	return awaitOrErr(func(then func(*client.TxnResult, *Problem)) { w.startTxn(txn, then) })
-}
-
-// A renewalsWriter leaves its writes out of the access log, which they would swamp.
-type renewalsWriter struct{ *call }
-
-func (w renewalsWriter) Write(op client.Op) (*client.Result, error) {
-	return awaitOrErr(func(then func(*client.Result, *Problem)) { w.send(op, then) })
 }
 
 // An expirysWriter ends leases that have run out, which no caller has asked for.
@@ -178,46 +163,4 @@ func (r *rpc) listLeases(*pb.LeaseLeasesRequest) error {
 		}
 		return reply, err
 	})
-}
-
-// serveRenewals serves etcd's LeaseKeepAlive. A renewal that fails ends the stream, after which clients send theirs again.
-func (g *Gateway) serveRenewals(ctx context.Context, stream *grpcserver.Stream) error {
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	var running sync.WaitGroup
-	for places := make(chan struct{}, mostRenewals); ctx.Err() == nil; {
-		q := new(pb.LeaseKeepAliveRequest)
-		if err := stream.Receive(ctx, q); errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			fail(err)
-			break
-		}
-		places <- struct{}{}
-		running.Go(func() {
-			defer func() { <-places }()
-			defer rescue.By(g.cfg.Logger, func() { fail(status.Error(codes.Internal, errBug.Reason)) })
-			if err := g.renew(ctx, stream, q); err != nil {
-				fail(err)
-			}
-		})
-	}
-	running.Wait()
-	return context.Cause(ctx)
-}
-
-func (g *Gateway) renew(ctx context.Context, stream *grpcserver.Stream, q *pb.LeaseKeepAliveRequest) error {
-	if problem := g.permit(stream.Account(), func(c *rights.Caller) error { return judgeRPC(c, q) }); problem != nil {
-		return statusOf(problem)
-	}
-	c := &call{Gateway: g, door: etcdDoor, caller: stream.Call(), deadline: g.deadlineFor(stream.Call().Deadline)}
-	ctx, cancel := context.WithDeadline(ctx, c.deadline)
-	defer cancel()
-	l, err := g.leases.Renew(ctx, renewalsWriter{c}, q.ID)
-	if problem, isProblem := errors.AsType[*Problem](err); errors.Is(err, client.ErrDenied) || isProblem && problem.Outcome == Denied {
-		return status.Error(codes.PermissionDenied, err.Error())
-	} else if err != nil && !errors.Is(err, lease.ErrNotFound) { // even one in doubt is safe to repeat
-		return status.Error(codes.Unavailable, err.Error())
-	}
-	return stream.Send(&pb.LeaseKeepAliveResponse{Header: g.header(l.Revision), ID: q.ID, TTL: l.Term})
 }

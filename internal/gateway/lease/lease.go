@@ -121,22 +121,23 @@ func (b *Book) Grant(w Writer, id ID, term int64) (Lease, error) {
 	return Lease{id, term, wrote.Index}, nil
 }
 
-// Renew begins a lease's term again.
-func (b *Book) Renew(ctx context.Context, w Writer, id ID) (l Lease, err error) {
-	err = Retry(ctx, func() (bool, error) {
-		key := keyOf(b.terms, id)
-		got, err := b.readTerm(ctx, id)
-		if err != nil {
+// Renew begins a lease's term again. Given what the last renewal returned, and not only an ID, it usually needs no read.
+func (b *Book) Renew(ctx context.Context, w Writer, l Lease) (Lease, error) {
+	err := Retry(ctx, func() (bool, error) {
+		if l.Term == 0 {
+			got, err := b.readTerm(ctx, l.ID)
+			if err != nil {
+				return false, err
+			}
+			l.Term, l.Revision = termIn(got.Value), got.Revision
+		}
+		wrote, err := w.Write(client.Op{Kind: client.Put, Key: keyOf(b.terms, l.ID), Value: strconv.AppendInt(nil, l.Term, 10), If: true, Expect: l.Revision})
+		if err != nil || wrote.Conflict {
+			l = Lease{ID: l.ID}
 			return false, err
 		}
-		wrote, err := w.Write(client.Op{Kind: client.Put, Key: key, Value: got.Value, If: true, Expect: got.Revision})
-		if err != nil {
-			return false, err
-		}
-		if !wrote.Conflict {
-			l = Lease{id, termIn(got.Value), wrote.Index}
-		}
-		return !wrote.Conflict, nil
+		l.Revision = wrote.Index
+		return true, nil
 	})
 	return l, err
 }

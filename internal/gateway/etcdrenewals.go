@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/grpcserver"
+	"quayside.example/ledgerwatch/internal/gateway/lease"
+	"quayside.example/ledgerwatch/internal/gateway/rescue"
+	"quayside.example/ledgerwatch/internal/gateway/rights"
+)
+
+// A client sends all its leases' renewals on one stream. That has so many under way at most, and so many leases waiting.
+const mostRenewals, mostRenewed = 1024, 1 << 15
+
+// A renewalStream is one call of etcd's LeaseKeepAlive. A renewal that fails ends it, after which clients send theirs again.
+//
+// Go's client repeats an unanswered renewal twice a second, which would bury a gateway that is behind. So one write answers all
+// the requests for a lease that came before it began.
+type renewalStream struct {
+	*Gateway
+	*grpcserver.Stream
+	running sync.WaitGroup
+
+	mu      sync.Mutex
+	known   map[lease.ID]*renewed
+	queue   []*renewed // those that wait for a worker
+	workers int
+}
+
+type renewed struct {
+	last   lease.Lease
+	asked  int  // the requests that no write has yet begun for
+	isBusy bool // it is in the queue, or with a worker
+}
+
+func (g *Gateway) serveRenewals(ctx context.Context, stream *grpcserver.Stream) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	s := &renewalStream{Gateway: g, Stream: stream, known: map[lease.ID]*renewed{}}
+	for ctx.Err() == nil {
+		q := new(pb.LeaseKeepAliveRequest)
+		err := stream.Receive(ctx, q)
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err == nil {
+			err = s.take(q, func() {
+				defer rescue.By(g.cfg.Logger, func() { fail(status.Error(codes.Internal, errBug.Reason)) })
+				if err := s.work(ctx); err != nil {
+					fail(err)
+				}
+			})
+		}
+		if err != nil {
+			fail(err)
+		}
+	}
+	s.running.Wait()
+	return context.Cause(ctx)
+}
+
+// take queues a request, and starts a worker if there is room for another.
+func (s *renewalStream) take(q *pb.LeaseKeepAliveRequest, worker func()) error {
+	if problem := s.permit(s.Account(), func(c *rights.Caller) error { return judgeRPC(c, q) }); problem != nil {
+		return statusOf(problem)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.queue) >= mostRenewed {
+		return statusOf(errBehind)
+	}
+	if len(s.known) >= 2*mostRenewed {
+		maps.DeleteFunc(s.known, func(_ lease.ID, l *renewed) bool { return !l.isBusy })
+	}
+	l := s.known[q.ID]
+	if l == nil {
+		l = &renewed{last: lease.Lease{ID: q.ID}}
+		s.known[q.ID] = l
+	}
+	if l.asked++; l.isBusy {
+		return nil
+	}
+	if l.isBusy, s.queue = true, append(s.queue, l); s.workers < mostRenewals {
+		s.workers++
+		s.running.Go(worker)
+	}
+	return nil
+}
+
+// next gives back the lease that a worker has renewed, if any, and returns another with the number of its requests. After nil the worker must end.
+func (s *renewalStream) next(done *renewed) (l *renewed, asked int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if done != nil {
+		if done.isBusy = done.asked > 0; done.isBusy {
+			s.queue = append(s.queue, done)
+		}
+	}
+	if len(s.queue) == 0 {
+		s.workers--
+		return nil, 0
+	}
+	l, s.queue = s.queue[0], s.queue[1:]
+	asked, l.asked = l.asked, 0
+	return l, asked
+}
+
+func (s *renewalStream) work(ctx context.Context) (err error) {
+	for l, asked := s.next(nil); l != nil && ctx.Err() == nil; l, asked = s.next(l) {
+		l.last, err = s.renew(ctx, l.last)
+		for ; asked > 0 && err == nil; asked-- {
+			err = s.Send(&pb.LeaseKeepAliveResponse{Header: s.header(l.last.Revision), ID: l.last.ID, TTL: l.last.Term})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// renew returns a term of 0 for a lease that has ended.
+func (s *renewalStream) renew(ctx context.Context, last lease.Lease) (lease.Lease, error) {
+	c := &call{Gateway: s.Gateway, door: etcdDoor, caller: s.Call(), deadline: s.deadlineFor(s.Call().Deadline)}
+	ctx, cancel := context.WithDeadline(ctx, c.deadline)
+	defer cancel()
+	l, err := s.leases.Renew(ctx, renewalsWriter{c}, last)
+	switch problem, isProblem := errors.AsType[*Problem](err); {
+	case err == nil, errors.Is(err, lease.ErrNotFound):
+		return l, nil
+	case errors.Is(err, client.ErrDenied), isProblem && problem.Outcome == Denied:
+		return l, status.Error(codes.PermissionDenied, err.Error())
+	}
+	return l, status.Error(codes.Unavailable, err.Error()) // even one in doubt is safe to repeat
+}
+
+// A renewalsWriter leaves its writes out of the access log, which they would swamp.
+type renewalsWriter struct{ *call }
+
+func (w renewalsWriter) Write(op client.Op) (*client.Result, error) {
+	return awaitOrErr(func(then func(*client.Result, *Problem)) { w.send(op, then) })
+}
