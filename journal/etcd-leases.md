@@ -20,7 +20,22 @@ The one change of rules is that only a firm may write under its own `ledgerwatch
 
 A put with a lease always has a second shard, if need be by a get of an absent key, so it commits above its members' stamps.
 
+## Figures
+
+One Go client held 10,000 leases with a key each, through one gateway of four firms with 64 shards. All ran on three cores that other work shared, so these are rough, and each is one run.
+Cores are those of all servers, councillors and gateways, less the 0.2 that they use when idle.
+
+| Term | Renewal | Renewals a second | Cores | Leases lost |
+|---|---|--:|--:|--:|
+| 60 s | A get and a write for each request | 500 | 0.26 | 0 |
+| 10 s | The same | 500 to 600 | Up to 2 | 9,297 |
+| 10 s | One write for all that wait, with no get | 2,800 | 0.70 to 0.78 | 0 |
+
+The peak takes about 18 cores, so the last row would be 4% of it. That is a division, and not a measurement: leases were not run beside the peak.
+When the client of the first row stopped, all keys were gone within 67 s. `ledgerwatch clear` deleted 50,000 keys there in 26 s, which is slow.
+
 ## What went wrong
 
 - A holder that puts with its lease in a loop could undo every attempt to end it. So a lease is closed after the first failed attempt.
 - Against etcd 3.4.23, random programs differed once, after 441 calls: in which of two errors a Txn reports.
+- Go's client repeats an unanswered renewal twice a second. Each copy cost a get and a write, and conflicted with the others, so a gateway that fell behind lost nearly all its leases. The two changes of the last row were measured only together.
