@@ -16,3 +16,9 @@ func TestClearDeletesAPrefixInBatches(t *testing.T) {
 		t.Errorf("these are left: %q", left)
 	}
 }
+
+func TestAnImportSkipsLeases(t *testing.T) {
+	sh := gatewayShell(t)
+	sh.stdin = `{"key": "ledgerwatch:leases/f2/{leases.1}term/0000000000000001", "value": "60"}` + "\n" + `{"key": "k", "value": "1"}`
+	sh.want(0, "import -", "Wrote 1 records")
+}

@@ -11,7 +11,6 @@ import (
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway/front"
-	"quayside.example/ledgerwatch/internal/gateway/lease"
 	"quayside.example/ledgerwatch/internal/gateway/rescue"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -132,11 +131,6 @@ func (c *loading) createAll(items []Item) ([]Fate, *Problem) {
 	var writes sync.WaitGroup
 	writes.Add(len(items))
 	for i := range items {
-		if lease.IsRecord(c.charter(), items[i].Key) { // a lease is not carried to another union, or another time
-			fates[i] = Same
-			writes.Done()
-			continue
-		}
 		c.start(c.write(&items[i], reference.StillAbsent), func(result *client.Result, problem *Problem) {
 			fates[i], problems[i] = Written, problem
 			if problem == nil && (result.Conflict || result.Repeated) {
