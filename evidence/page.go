@@ -40,6 +40,18 @@ func (m *BackedClaim) IsBacked() bool {
 	return m.Receipt.Synced() && v.Shard == m.Shard && v.Epoch == m.Epoch && v.Point == m.Point && v.Checkpoint == m.Checkpoint
 }
 
+func (m *BackedClaim) appendToPage(b []byte) []byte {
+	return m.By.Append(m.Extract.Append(m.Receipt.Append(b, nil)), nil)
+}
+
+func (m *BackedClaim) readFromPage(r *wire.Reader, q *reference.Query) {
+	m.Receipt = new(epoch.Vouches)
+	m.Receipt.Read(r, nil)
+	m.Extract.Read(r)
+	*m = NewBackedClaim(m.Receipt, q, m.Extract)
+	m.By.Read(r, nil)
+}
+
 // End returns the start of the next page, which is [reference.EndOfKeys] if this is the last.
 func (p *Page) End() string { return min(p.Claims[0].End, p.Claims[1].End) }
 
@@ -47,8 +59,7 @@ func (p *Page) End() string { return min(p.Claims[0].End, p.Claims[1].End) }
 func (p *Page) Append(b []byte) []byte {
 	b = p.Epoch.Append(b)
 	for i := range p.Claims {
-		m := &p.Claims[i]
-		b = m.By.Append(m.Extract.Append(m.Receipt.Append(b, nil)), nil)
+		b = p.Claims[i].appendToPage(b)
 	}
 	return wire.AppendList(b, p.Rows, (*reference.Row).Append)
 }
@@ -58,12 +69,7 @@ func (p *Page) Read(r *wire.Reader, q *reference.Query) {
 	p.Epoch = new(epoch.Certified)
 	p.Epoch.Read(r)
 	for i := range p.Claims {
-		m := &p.Claims[i]
-		m.Receipt = new(epoch.Vouches)
-		m.Receipt.Read(r, nil)
-		m.Extract.Read(r)
-		*m = NewBackedClaim(m.Receipt, q, m.Extract)
-		m.By.Read(r, nil)
+		p.Claims[i].readFromPage(r, q)
 	}
 	p.Rows = wire.ReadList(r, MaxLines, (*reference.Row).Read)
 }

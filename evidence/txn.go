@@ -112,10 +112,31 @@ func (j judge) txnReceipt(p *TxnReceipt) (*Verdict, error) {
 		return nil, err
 	}
 	t, v := p.Txn, &Verdict{Kind: KindReceipt, Server: signers[0].Epoch.Leader(), Repeat: outcome.Cause == reference.CauseRepeated}
+	lines := j.describeTxn(t, &outcome)
+	for i := range t.Actions {
+		if a := &t.Actions[i]; outcome.Takes(a) {
+			v.Values = p.appendValue(v.Values, outcome.Revision, a.Value)
+		}
+	}
+	for i := range p.Votes {
+		for _, f := range p.Votes[i].Findings {
+			lines, v.Values = append(lines, "  found:   "+describeFinding(&f)), p.appendValue(v.Values, f.Record.Revision, f.Record.Value)
+		}
+	}
+	for _, f := range signers {
+		names := describeSeats(j.Charter(), &f.Epoch.Seats)
+		lines = append(lines, fmt.Sprintf("Servers %s, %s and %s signed %s.", names[0], names[1], names[2], describeEntry(f.Vouches.Agreed())))
+	}
+	v.Text = strings.Join(lines, "\n")
+	return v, nil
+}
+
+// describeTxn returns the first lines of the verdict on a transaction's receipt.
+func (j judge) describeTxn(t *reference.Txn, outcome *reference.Verdict) []string {
 	lines := []string{
 		"A genuine receipt for a transaction, which proves no guilt.",
 		fmt.Sprintf("Transaction %s was signed by %s, at %s by its own clock.", t.ID(), j.name(t.Client), t.Time.Wall().Format(TimeLayout)),
-		"FINAL: " + describeVerdict(t, &outcome) + ".",
+		"FINAL: " + describeVerdict(t, outcome) + ".",
 	}
 	for _, given := range t.Consents {
 		if outcome.State == reference.Committed { // or else no shard has vouched that it is genuine
@@ -130,21 +151,10 @@ func (j judge) txnReceipt(p *TxnReceipt) (*Verdict, error) {
 		a, verb := &t.Actions[i], "did not:"
 		if outcome.Takes(a) {
 			verb = "did:    "
-			v.Values = p.appendValue(v.Values, outcome.Revision, a.Value)
 		}
 		lines = append(lines, "  "+verb+" "+describeAction(a))
 	}
-	for i := range p.Votes {
-		for _, f := range p.Votes[i].Findings {
-			lines, v.Values = append(lines, "  found:   "+describeFinding(&f)), p.appendValue(v.Values, f.Record.Revision, f.Record.Value)
-		}
-	}
-	for _, f := range signers {
-		names := describeSeats(j.Charter(), &f.Epoch.Seats)
-		lines = append(lines, fmt.Sprintf("Servers %s, %s and %s signed %s.", names[0], names[1], names[2], describeEntry(f.Vouches.Agreed())))
-	}
-	v.Text = strings.Join(lines, "\n")
-	return v, nil
+	return lines
 }
 
 // appendValue appends nothing for the zero digest.

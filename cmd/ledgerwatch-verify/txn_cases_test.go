@@ -98,29 +98,36 @@ func (s *suite) decidedTransactions() {
 func (s *suite) snapshots(u *evidencetest.Union) {
 	present, absent := referencetest.Key(s.c, 1, "present"), referencetest.Key(s.c, 1, "absent")
 	o := u.Run(1, referencetest.NewClient(s.c, "c1", 2).Put(present, "100"))
-	page := func(key string, seats [2]int, picked ...reference.Change) evidence.KeyPage {
+	page := func(key string, seats [3]int, picked ...reference.Change) evidence.KeyPage {
 		k := evidence.KeyPage{Key: []byte(key), Page: evidence.Page{Epoch: s.Epoch}}
-		for i, seat := range seats {
-			m := s.Claim(s.Members[seat], o, evidence.QueryAt(k.Key, uint64(o.Clock)), picked...)
+		for i, claim := range []*evidence.BackedClaim{&k.Claims[0], &k.Claims[1], &k.Third} {
+			m := s.Claim(s.Members[seats[i]], o, evidence.QueryAt(k.Key, uint64(o.Clock)), picked...)
 			m.Start = key
-			s.Members[seat].SignClaim(m)
-			k.Claims[i] = evidence.BackedClaim{Claim: *m, Receipt: &s.Final(o).Vouches}
+			s.Members[seats[i]].SignClaim(m)
+			*claim = evidence.BackedClaim{Claim: *m, Receipt: &s.Final(o).Vouches}
 		}
 		for _, c := range picked {
 			k.Rows = append(k.Rows, must(reference.NewRow(c.Version)))
 		}
 		return k
 	}
-	add := func(name, want string, revision reference.Time, keys ...evidence.KeyPage) {
-		s.add("snapshot"+name, want, &evidence.Snapshot{Revision: uint64(revision), Keys: keys})
+	add := func(name, want string, revision reference.Time, op reference.Op, keys ...evidence.KeyPage) {
+		txn := reference.Txn{
+			Deadline: revision, If: []reference.Comparison{{Key: []byte(present), Field: reference.FieldCreated}},
+			Actions: []reference.Action{{Else: true, Op: op, Key: []byte(absent)}},
+		}
+		s.add("snapshot"+name, want, &evidence.Snapshot{Txn: u.Sign("c1", txn), Keys: keys})
 	}
-	found, lacking := page(present, [2]int{0, 2}, o.Changes[0]), page(absent, [2]int{1, 2})
-	add("", "genuine: only read", o.Clock, found, lacking)
-	add("-other-revision", "invalid: signature", o.Clock+1, found)
-	add("-one-signer-twice", "invalid: two members", o.Clock, page(absent, [2]int{1, 1}))
+	found, lacking := page(present, [3]int{0, 2, 1}, o.Changes[0]), page(absent, [3]int{1, 2, 0})
+	add("", "genuine: a comparison did not hold", o.Clock, reference.Get, lacking, found)
+	add("-other-revision", "invalid: signature", o.Clock+1, reference.Get, lacking, found)
+	add("-of-a-write", "invalid: more than read", o.Clock, reference.Delete, lacking, found)
+	add("-key-missing", "invalid: not those of the transaction", o.Clock, reference.Get, found)
+	add("-one-signer-twice", "invalid: two members", o.Clock, reference.Get, page(absent, [3]int{1, 2, 1}), found)
+	add("-two-signers", "invalid: three members", o.Clock, reference.Get, page(absent, [3]int{1, 2, 2}), found)
 	disputed := found
-	disputed.Claims[1] = page(present, [2]int{0, 2}).Claims[1]
-	add("-disputed", "invalid: disagree", o.Clock, disputed)
+	disputed.Third = page(present, [3]int{0, 2, 1}).Third
+	add("-disputed", "invalid: disagree", o.Clock, reference.Get, lacking, disputed)
 	found.Rows = nil
-	add("-no-version", "invalid: not the one", o.Clock, found)
+	add("-no-version", "invalid: not the one", o.Clock, reference.Get, lacking, found)
 }

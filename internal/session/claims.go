@@ -25,6 +25,8 @@ type round struct {
 	closedAt        time.Duration           // when a part last was, or 0
 	done            func()
 	stirred         func(revision uint64) // ends a quiet round in place of done
+	// If lacksThird is set, the round asks all three members, and needs them all to agree. This ends it in place of done, if only two do.
+	lacksThird func()
 }
 
 // A part is a round's business with one shard.
@@ -32,6 +34,7 @@ type part struct {
 	frame.Part
 	agreed   [2]*frame.Claim // the two that do so furthest
 	rows     []reference.Row
+	agreedAt time.Duration // when two first did
 	isClosed bool
 
 	epoch    *epoch.Certified // in which it has asked
@@ -50,6 +53,20 @@ func (p *part) end() string { return min(p.agreed[0].End, p.agreed[1].End) }
 // page returns what a part that is closed has got, if it has asked for receipts.
 func (p *part) page() evidence.Page {
 	return evidence.Page{Epoch: p.epoch, Claims: [2]evidence.BackedClaim{p.agreed[0].Signed(), p.agreed[1].Signed()}, Rows: p.rows}
+}
+
+// third returns the claim of the member that is not among the two that agree, if it agrees with them.
+func (p *part) third() *frame.Claim {
+	signer := func(m *frame.Claim) charter.ID { return m.Signed().By.Seal.Server }
+	for _, m := range p.claims {
+		if m == nil || signer(m) == signer(p.agreed[0]) || signer(m) == signer(p.agreed[1]) {
+			continue
+		}
+		if _, disputed := m.Compare(&p.agreed[0].Claim.Claim); disputed == nil {
+			return m
+		}
+	}
+	return nil
 }
 
 // manyShards is how many make a watermark cheaper than an entry in each.
@@ -86,7 +103,7 @@ func (r *round) ask(parts []*part) {
 			if want.Epoch = p.epoch.Number; p.tries == 0 && spared >= 0 && seat != supplier {
 				want.Detail = reference.NoRows
 			}
-			if isWanted := p.tries > 0 || seat != spared; isWanted && (p.claims[seat] == nil || p.claims[seat].Detail != p.Detail) {
+			if isWanted := p.tries > 0 || seat != spared || r.lacksThird != nil; isWanted && (p.claims[seat] == nil || p.claims[seat].Detail != p.Detail) {
 				p.asked[seat] = true
 				for _, w := range s.waysTo(p, seat, p.askedAt) {
 					byWay[w] = append(byWay[w], want)
@@ -171,8 +188,11 @@ func (r *round) conclude(p *part, now time.Duration) {
 		return
 	}
 	for seat, id := range p.epoch.Seats.Servers() {
-		isAwaited := p.asked[seat] && p.claims[seat] == nil && p.declines[seat].Why == 0 && !r.s.isDoubted(id, now)
-		if isAwaited && p.agreed[0].End != p.agreed[1].End {
+		isAwaited := p.asked[seat] && p.claims[seat] == nil && p.declines[seat].Why == 0
+		if isAwaited && r.lacksThird != nil && !r.s.peer(id).down && now-p.agreedAt < minPatience+watchStep {
+			return
+		}
+		if isAwaited && !r.s.isDoubted(id, now) && p.agreed[0].End != p.agreed[1].End {
 			return
 		}
 	}
@@ -189,6 +209,10 @@ func (r *round) goOn(again []*part) {
 	if r.ask(slices.DeleteFunc(again, func(p *part) bool { return p.isClosed })); len(r.byShard) == 0 {
 		r.leave()
 		r.retake = nil
+		if r.lacksThird != nil && slices.ContainsFunc(r.parts, func(p *part) bool { return p.third() == nil }) {
+			r.lacksThird()
+			return
+		}
 		r.s.whenPassed(r.wait(r.Query.Through, r.done))
 	}
 }
@@ -322,6 +346,7 @@ func (r *round) compare(p *part, m *frame.Claim, now time.Duration) (agree bool)
 		for _, supplier := range []*frame.Claim{m, other} {
 			if supplier.Detail == p.Detail && (p.agreed[0] == nil || min(m.End, other.End) > p.end()) {
 				p.agreed, p.rows = [2]*frame.Claim{m, other}, supplier.Rows[:len(lines)]
+				p.agreedAt = cmp.Or(p.agreedAt, now)
 				r.noteSettled(p)
 			}
 		}

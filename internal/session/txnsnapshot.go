@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,10 +14,14 @@ import (
 
 // A snapshot carries out a transaction that only reads. It reads each key at one fresh revision, and so takes no lock.
 // Each has a round to itself, as a claim about one key waits for no transaction on another.
+//
+// Every answer about the present needs three firms. If a third member gives no claim, as a stand-in cannot, the shards vote on it as on any transaction.
 type snapshot struct {
 	*reading
 	txn     Txn
 	end     func(*TxnResult)
+	done    func(*TxnResult, error)
+	at      uint64 // its revision
 	receipt evidence.Snapshot
 	cancels []func() // of the keys' readings
 	awaited int
@@ -38,7 +43,7 @@ func (s *Session) isSnapshot(t *Txn) bool {
 }
 
 func (s *Session) startSnapshot(txn Txn, timeout time.Duration, done func(*TxnResult, error)) {
-	p := &snapshot{txn: txn}
+	p := &snapshot{txn: txn, done: done}
 	stop := func(r *TxnResult, err error) {
 		p.cancel()
 		done(r, err)
@@ -67,7 +72,7 @@ func (p *snapshot) cancel() {
 func (p *snapshot) readAt(revision uint64) {
 	keys := slices.CompactFunc(slices.SortedFunc(p.txn.Keys, bytes.Compare), bytes.Equal)
 	pages := make([]evidence.KeyPage, len(keys))
-	p.receipt, p.awaited = evidence.Snapshot{Revision: revision, Keys: pages}, len(keys)
+	p.at, p.receipt, p.awaited = revision, evidence.Snapshot{Keys: pages}, len(keys)
 	for i, key := range keys {
 		if pages[i].Key = key; !p.hasEnded() {
 			p.readKey(&pages[i])
@@ -87,7 +92,7 @@ func (p *snapshot) readKey(k *evidence.KeyPage) {
 		case err != nil:
 			p.fail(err)
 		default:
-			k.Page = page
+			k.Page, k.Third = page, one.third().Signed()
 			if p.awaited--; p.awaited == 0 {
 				p.conclude()
 			}
@@ -95,8 +100,8 @@ func (p *snapshot) readKey(k *evidence.KeyPage) {
 	}
 	p.cancels = append(p.cancels, readUnbounded(s, p.deadline-s.host.Now(), ended, func(r *reading, end func(evidence.Page)) error {
 		r.waits, r.retake = true, p.startAgain
-		ask := frame.ClaimsAsk{Query: evidence.QueryAt(k.Key, p.receipt.Revision), Stop: reference.EndOfKeys, Receipts: true}
-		(&round{reading: r, ClaimsAsk: ask, parts: []*part{one}, done: func() { end(one.page()) }}).begin()
+		ask := frame.ClaimsAsk{Query: evidence.QueryAt(k.Key, p.at), Stop: reference.EndOfKeys, Receipts: true}
+		(&round{reading: r, ClaimsAsk: ask, parts: []*part{one}, lacksThird: p.putToVote, done: func() { end(one.page()) }}).begin()
 		return nil
 	}))
 }
@@ -117,8 +122,31 @@ func (p *snapshot) startAgain() {
 	p.fresh(p.readAt)
 }
 
+// putToVote gives the snapshot up, and has the transaction coordinated in the time that is left.
+func (p *snapshot) putToVote() {
+	p.cancel()
+	p.reading.end()
+	p.s.coordinate(p.txn, p.deadline-p.s.host.Now(), p.done)
+}
+
+// sign gives the receipt its transaction. That has no decider, so no shard would ever prepare it.
+func (p *snapshot) sign() error {
+	body, _ := p.s.draftTxn(&p.txn, false)
+	body.Time, body.Deadline, body.Tentative = reference.TimeOf(p.s.host.Wall()), reference.Time(p.at), false
+	if err := body.Close(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	p.receipt.Txn = &body
+	reference.SignTxns(p.s.signer, []*reference.Txn{&body})
+	return nil
+}
+
 func (p *snapshot) conclude() {
-	r := &TxnResult{Revision: p.receipt.Revision, charter: p.s.charter(), txn: &p.txn, snapshot: &p.receipt}
+	if err := p.sign(); err != nil {
+		p.fail(err)
+		return
+	}
+	r := &TxnResult{Revision: p.at, charter: p.s.charter(), txn: &p.txn, snapshot: &p.receipt}
 	for i := range p.receipt.Keys {
 		k := &p.receipt.Keys[i]
 		r.learn(k.Key, Effect{})

@@ -240,17 +240,13 @@ func (a *Attempt) isToldBy(text string) bool {
 		for _, m := range signer.FindAllStringSubmatch(line, -1) {
 			firms[m[2]] = true
 		}
-		if strings.HasPrefix(line, "Servers ") && len(firms) != 3 || strings.Contains(line, ", signed by ") && len(firms) != 2 {
+		if strings.HasPrefix(line, "Servers ") && len(firms) != 3 {
 			return false
 		}
 	}
 	text = strings.Join(strings.Fields(text), " ")
 	says := func(format string, args ...any) bool { return strings.Contains(text, fmt.Sprintf(format, args...)) }
 	moved := func(by int64, key string) bool { return says("did: add %d to %q", by, key) || says("did: put %q", key) }
-	if says("a transaction that only read") { // the gateway has compared values, and found that there is nothing to write
-		lacks := func(c Change) bool { return !says("found: %q", c.Key) }
-		return a.Outcome == otherwise && a.ByValue && says("FINAL: its keys at revision %d.", a.Rev) && says(", signed by ") && !slices.ContainsFunc(a.If, lacks)
-	}
 	isRepeat := (a.If == nil || a.HasKey) && says("FINAL: it did nothing itself, but repeats")
 	isFinal := isRepeat || says("FINAL: it was committed")
 	if !isFinal || !says("committed at revision %d,", a.Rev) || !says(" of firm %s, at ", a.Firm) || !says("Servers ") {

@@ -59,7 +59,7 @@ func (a *arsenal) dossier() (frames []frame.Frame) {
 			Final: epoch.Final{Epoch: a.receipt.Epoch, Vouches: *a.receipt.Vouches}, Key: a.key, Newest: version.Link(), Later: make([]wire.Hash, evidence.MaxLater),
 			Page: evidence.History{Versions: slices.Repeat([]*reference.Version{version}, evidence.MaxPage)},
 		},
-		&evidence.Snapshot{Revision: 1, Keys: slices.Repeat([]evidence.KeyPage{{Key: a.key, Page: evidence.Page{Epoch: a.receipt.Epoch, Claims: [2]evidence.BackedClaim{backed, backed}}}}, reference.MaxTxnKeys)},
+		&evidence.Snapshot{Txn: txn, Keys: slices.Repeat([]evidence.KeyPage{{Key: a.key, Third: backed, Page: evidence.Page{Epoch: a.receipt.Epoch, Claims: [2]evidence.BackedClaim{backed, backed}}}}, reference.MaxTxnKeys)},
 		&evidence.TxnReceipt{Txn: txn, Votes: slices.Repeat([]evidence.TxnVote{{Receipt: reference.Receipt{Proof: a.noise(1 << 16)}}}, reference.MaxTxnKeys)},
 	} {
 		switch file := evidence.File(a.Charter, item); item.Kind() {
