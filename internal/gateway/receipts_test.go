@@ -58,7 +58,7 @@ func TestEtcdsAPIGivesAReceiptWhenAsked(t *testing.T) {
 	signed(reference.Get, must(kv.Range(ctx, &pb.RangeRequest{Key: key}, grpc.Trailer(&trailer))).Header)
 	read := must(kv.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{{Key: key}}}, grpc.Trailer(&trailer))).Header
 	snapshot := must(evidence.Decode(u.Charter.Union(), must(base64.StdEncoding.DecodeString(trailer.Get(gateway.ReceiptMetadata)[0])))).(*evidence.Snapshot)
-	if _, err := snapshot.Open(charter.NewChecker(u.Charter)); err != nil || snapshot.Revision != uint64(read.Revision) || len(snapshot.Keys[0].Rows) != 1 {
+	if _, err := snapshot.Open(charter.NewChecker(u.Charter)); err != nil || uint64(snapshot.Txn.Deadline) != uint64(read.Revision) || len(snapshot.Keys[0].Rows) != 1 {
 		t.Errorf("the receipt of a Txn that reads at %d says %+v (%v)", read.Revision, snapshot, err)
 	}
 	signed(reference.Delete, must(kv.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: key}, grpc.Trailer(&trailer))).Header)
