@@ -27,6 +27,8 @@ type (
 		If   []part `json:"if,omitempty"`
 		Then []part `json:"then,omitempty"`
 		Else []part `json:"else,omitempty"`
+
+		Consents []string `json:"consents,omitempty"`
 	}
 	part map[string]string
 )

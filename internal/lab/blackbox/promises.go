@@ -74,6 +74,10 @@ const (
 	rightsBind     promise = 67
 	stmWorks       promise = 68
 	priceTrue      promise = 69
+	batchOnce      promise = 169
+	onlyIssuers    promise = 170
+	charterFloor   promise = 171
+	consentOnce    promise = 172
 	siteLost       promise = 180
 )
 
@@ -143,6 +147,10 @@ var titles = map[promise]string{
 	rightsBind:     "access rules bind transactions and readers",
 	stmWorks:       "etcd's STM works unchanged",
 	priceTrue:      "firms that are down cost what the README says",
+	batchOnce:      "each payment in a batch applies once",
+	onlyIssuers:    "only an issuer changes the total",
+	charterFloor:   "no debit passes the charter's floor",
+	consentOnce:    "a consent applies once",
 	siteLost:       "every shard outlives one site of four",
 	peakCarried:    "240 servers carry the peak (needs -union)",
 	synced:         "power cuts and clocks lose nothing (needs -union)",

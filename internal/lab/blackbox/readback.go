@@ -37,7 +37,7 @@ func (t *trial) list(final bool) int {
 		t.rule(listingTrue, outcomes[string(item.Key)] != saw, "%q is listed twice", item.Key)
 		outcomes[string(item.Key)] = saw
 	}
-	maps.DeleteFunc(outcomes, func(key, _ string) bool { return strings.HasPrefix(key, unrecorded) })
+	maps.DeleteFunc(outcomes, func(key, _ string) bool { return strings.HasPrefix(key, unrecorded) || key == issuedKey })
 	for key, outcome := range outcomes {
 		t.keep(&Call{Firm: g.Firm, Door: "cli", Op: "list", Key: key, IfRev: always, Final: final, Start: start, End: end, Outcome: outcome}, nil)
 	}

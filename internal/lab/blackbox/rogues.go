@@ -31,6 +31,8 @@ func rogueScenarios(lies []behaviour) (all []scenario) {
 		s := scenario{name: b.Name, rogue: b.Name, script: scriptFor(b)}
 		if slices.Contains(needPayments, b.Name) {
 			s.payments = usualPayments
+		} else if b.Name == theEmbezzler {
+			s = embezzlerScenario()
 		} else if strings.HasPrefix(b.Name, "gateway-") {
 			s = crookScenario(b.Name)
 		}

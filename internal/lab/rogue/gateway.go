@@ -26,9 +26,12 @@ var ruses = []ruse{
 	{Behaviour{"gateway-abandons", "leaves transactions half way, prepared or committed on only some shards", Harmless}, []trick{abandon}},
 	{Behaviour{"gateway-mixes", "brings the votes of other transactions and epochs, or one vote many times", Harmless}, []trick{mixVotes}},
 	{Behaviour{"gateway-cheats", "does all of those four at once", Harmless}, []trick{equivocate, replay, abandon, mixVotes}},
+	{Behaviour{embezzler, "signs credits with no debit and debits below the floor, and uses consents again; needs balanced books", Harmless}, []trick{embezzle}},
 }
 
-// Ruses lists the behaviours of a gateway. They need transactions across shards.
+const embezzler = "gateway-embezzles"
+
+// Ruses lists the behaviours of a gateway. All but the last need transactions across shards.
 func Ruses() (list []Behaviour) {
 	for _, r := range ruses {
 		list = append(list, r.Behaviour)
@@ -78,7 +81,7 @@ func (c *crook) spoil(f *frame.Requests, r *ruse) *frame.Requests {
 	var calls []frame.Call
 	for _, call := range f.Calls {
 		step := call.Request.Step
-		if step == nil || len(step.Txn.Shards(c.charter)) == 1 {
+		if step == nil || len(step.Txn.Shards(c.charter)) == 1 && r.Name != embezzler {
 			calls = append(calls, call)
 			continue
 		}
