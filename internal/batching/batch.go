@@ -104,7 +104,9 @@ func (p *payer) conclude(b batch, r *session.TxnResult, err error) {
 	isDivisible := errors.Is(err, session.ErrDenied) || errors.Is(err, session.ErrInvalid) || err == nil && r.Branch == session.Short
 	switch {
 	case isDivisible && len(b) > 1:
-		p.sendNext(b[:len(b)/2], b[len(b)/2:])
+		p.sendNext(b.halves()...)
+	case errors.Is(err, session.ErrDenied): // it may have been paid before the rights were lost
+		p.lookUp(b, err)
 	case err != nil:
 		for _, o := range b {
 			o.Err = err
@@ -114,7 +116,7 @@ func (p *payer) conclude(b batch, r *session.TxnResult, err error) {
 		b[0].State, b[0].Err = Short, errors.New(r.Shortfall())
 		p.sendNext()
 	case r.Branch == session.Else:
-		p.lookUp(b)
+		p.lookUp(b, nil)
 	default:
 		for _, o := range b {
 			o.State, o.Revision, o.made = Paid, r.Revision, r
@@ -123,10 +125,29 @@ func (p *payer) conclude(b batch, r *session.TxnResult, err error) {
 	}
 }
 
-// lookUp reads the records of a batch of which some exist, and sends the rest again.
-func (p *payer) lookUp(b batch) {
+func (b batch) halves() []batch { return []batch{b[:len(b)/2], b[len(b)/2:]} }
+
+// lookUp reads the records of a batch that has not been made. Unless it was denied, some of them exist, and the rest is sent again.
+func (p *payer) lookUp(b batch, denial error) {
 	ended := afterAll(len(b), func() {
-		p.sendNext(slices.DeleteFunc(b, func(o *Outcome) bool { return o.found != nil || o.Err != nil }))
+		var rest batch
+		hasHidden := false
+		for _, o := range b {
+			switch isHidden := errors.Is(o.Err, session.ErrDenied); {
+			case o.found != nil, o.Err != nil && !isHidden:
+			case denial != nil:
+				o.Err = denial
+			case isHidden && len(b) == 1:
+				o.Err = ErrRecordHidden
+			default:
+				o.Err, rest, hasHidden = nil, append(rest, o), hasHidden || isHidden
+			}
+		}
+		if hasHidden { // only by itself does a payment find out whether such a record exists
+			p.sendNext(rest.halves()...)
+		} else {
+			p.sendNext(rest)
+		}
 	})
 	for _, o := range b {
 		p.Get([]byte(o.transfer.Record), func(r *session.Result, err error) {

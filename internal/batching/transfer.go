@@ -82,6 +82,9 @@ func (t *Transfer) fault() string {
 	return ""
 }
 
+// ErrRecordHidden is the outcome of a transfer whose record exists, and may not be read. An earlier call may have made it.
+var ErrRecordHidden = fmt.Errorf("%w (its record exists, so nothing was paid now, but this client may not read whether that is of this payment: do not send it again)", session.ErrStaysUnknown)
+
 // A State is what became of a transfer.
 type State uint8
 

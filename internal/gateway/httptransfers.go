@@ -123,6 +123,8 @@ func (c *call) forTransfers() batching.Door {
 func showTransfer(record string, o *batching.Outcome) TransferResult {
 	shown := TransferResult{Record: record, Outcome: OK, Revision: o.Revision, Repeated: o.State == batching.Repeated, Receipt: o.Receipt()}
 	switch failed, hasFailed := errors.AsType[failedCall](o.Err); {
+	case errors.Is(o.Err, batching.ErrRecordHidden):
+		shown.Outcome, shown.Reason = Unknown, o.Err.Error()
 	case hasFailed && failed.Outcome == Unknown:
 		shown.Outcome, shown.Reason = Unknown, "outcome unknown; send it again with the same record"
 	case hasFailed:

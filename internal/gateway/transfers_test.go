@@ -99,3 +99,33 @@ func TestAPaymentsReceiptShowsNoOther(t *testing.T) {
 		}
 	}
 }
+
+// A caller who hears "denied" takes a payment for unpaid, and may pay it again under another name.
+func TestARepeatInABatchIsNeverToldThatItWasNotPaid(t *testing.T) {
+	t.Parallel()
+	everyone := []string{charter.Everyone}
+	u, g := serving(t, 4, func(d *charter.Draft) {
+		d.Access = []charter.Rule{{Prefix: "blind/", Create: everyone}, {Prefix: "acct/a", Read: everyone, Write: []string{"f1"}}}
+	})
+	d, shutOut := door{t, g}, door{t, open(t, u.config(t, "c2"))}
+	for _, account := range []string{"a", "b"} {
+		d.want(200, "PUT", "/v1/kv/acct/"+account, "100")
+	}
+	want := func(d door, want string, records ...string) {
+		t.Helper()
+		var transfers, got []string
+		for _, record := range records {
+			transfers = append(transfers, paying(record, "a", "b", 1))
+		}
+		for _, r := range d.transfer(transfers...) {
+			got = append(got, fmt.Sprintf("%s:%v", r.Outcome, r.Repeated))
+		}
+		if strings.Join(got, " ") != want {
+			t.Errorf("%q get %q, want %q", records, got, want)
+		}
+	}
+	want(d, "ok:false ok:false", "paid", "blind/paid")
+	want(shutOut, "denied:false ok:true denied:false", "new", "paid", "blind/new") // as after a cut-off
+	want(d, "ok:false unknown:false ok:false ok:true", "blind/1", "blind/paid", "blind/2", "paid")
+	d.wantBalances(map[string]string{"a": "96", "b": "104"})
+}
