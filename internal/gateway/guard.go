@@ -58,7 +58,9 @@ func (g *Gateway) permitRead(from *share.Conn, spans ...reference.Span) *Problem
 }
 
 func (g *Gateway) permitTxn(w http.ResponseWriter, txn *client.Txn) *Problem {
-	return g.permit(front.Account(w), func(c *rights.Caller) error { return c.Transact(txn) })
+	return g.permit(front.Account(w), func(c *rights.Caller) error {
+		return cmp.Or(c.Transact(txn), c.Issue(txn.Issues(g.client.Charter())))
+	})
 }
 
 // permitLoad asks for the right to read too, since an import hears which records differ.

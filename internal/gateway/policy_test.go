@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/gateway/accesslog"
 	"quayside.example/ledgerwatch/internal/gateway/front"
@@ -191,4 +192,20 @@ func TestTheAccessLogNamesTheCallerOfEachWrite(t *testing.T) {
 	if !slices.Equal(got, want) {
 		t.Errorf("the log has %q, want %q", got, want)
 	}
+}
+
+func TestOnlyACallerWithTheRightIssuesMoney(t *testing.T) {
+	t.Parallel()
+	everyone := []string{charter.Everyone}
+	u, g := serving(t, 2, func(d *charter.Draft) {
+		d.Rules = charter.FifthRules
+		d.Access = []charter.Rule{{Prefix: "acct/", Balanced: true, Issuers: everyone, Read: everyone, Write: everyone}}
+	})
+	door{t, g}.want(200, "POST", gateway.TxnPath, `{"then": [{"put": "acct/a", "value": "0"}, {"put": "acct/b", "value": "0"}]}`)
+	const issue, payment = ` {"then": [{"add": "acct/a", "by": "5"}]}`, ` {"then": [{"add": "acct/a", "by": "-5"}, {"add": "acct/b", "by": "5"}]}`
+	payer := newProgram(t, u, `"read": ["acct/"], "add": ["acct/"]`)
+	payer.want(403, "POST /v1/txn"+issue, "POST /v1/consent"+issue, "POST /v1/txn"+strings.Replace(issue, "then", "else", 1))
+	payer.want(200, "POST /v1/txn"+payment, "POST /v1/consent"+payment)
+	payer.grant(`"add": ["acct/", "issued:acct/"]`)
+	eventually(t, "the caller may issue", func() bool { return payer.ask("POST /v1/txn"+issue).code == 200 })
 }

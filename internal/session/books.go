@@ -34,6 +34,16 @@ func (t *Txn) findIssues(c *charter.Charter, mayIssue func(*charter.Book) bool) 
 	}
 }
 
+// Issues returns the sums of issues that a transaction would change, if an issuer signed it.
+func (t *Txn) Issues(c *charter.Charter) (keys [][]byte) {
+	balanced := *t
+	balanced.findIssues(c, func(*charter.Book) bool { return true })
+	for _, a := range balanced.issues {
+		keys = append(keys, a.Key)
+	}
+	return keys
+}
+
 // StartTxn is [Session.Start] for a transaction that has passed its Check, and compares no value. Its done may call StartTxn too.
 func (s *Session) StartTxn(txn Txn, timeout time.Duration, done func(*TxnResult, error)) {
 	if s.isSnapshot(&txn) {

@@ -95,6 +95,16 @@ func (c *Caller) Transact(t *session.Txn) error {
 	return err
 }
 
+// Issue judges the sums of issues that the gateway would add to for a transaction. Or else any payer at an issuer's gateway could create money.
+func (c *Caller) Issue(sums [][]byte) error {
+	for _, key := range sums {
+		if c != nil && !c.add.Has(key) {
+			return c.lacks("add", " to %.100q, which it needs because its adds do not come to 0", key)
+		}
+	}
+	return nil
+}
+
 func (c *Caller) compare(guard *session.Compare) error {
 	asksNumber := guard.Target != session.FieldValue
 	isCondition := asksNumber && (guard.Number == 0 || guard.Target == reference.FieldRevision && guard.Relation <= reference.NotEqual)
