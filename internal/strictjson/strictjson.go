@@ -115,6 +115,8 @@ func (s *scan) value(t reflect.Type, name string, required bool) error {
 	}
 	at := s.next()
 	switch first, kind := s.text[at], t.Kind(); {
+	case t == reflect.TypeFor[json.RawMessage](): // whoever decodes that must check it
+		return s.Decoder.Decode(new(json.RawMessage))
 	case first == '{' && (kind == reflect.Struct || kind == reflect.Map):
 		return s.object(t)
 	case first == '[' && kind == reflect.Slice:

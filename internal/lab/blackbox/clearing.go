@@ -256,7 +256,8 @@ func (c *clearing) cheat(_ int, rng *rand.Rand) {
 
 // look reads the books by a transaction, or by a range at a snapshot.
 func (c *clearing) look(n int, rng *rand.Rand) {
-	g, seen := pick(rng, c.t.gateways), bookSighting{}
+	var seen bookSighting
+	g := pick(rng, c.t.gateways)
 	if n%2 == 0 {
 		var all txn
 		for _, key := range append(bookAccounts(), issuedKey) {
