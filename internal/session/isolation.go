@@ -18,26 +18,30 @@ const (
 
 // silences are how long a session has gone without each thing. A pause of its own process adds next to nothing.
 type silences struct {
-	anybody, servers, time time.Duration
-	tickedAt               time.Duration
-	// lostCouncil says that it has heard no councillor since it was alone. What it knows of the time is then about to lapse.
-	lostCouncil bool
+	anybody, servers, council, time time.Duration
+	tickedAt                        time.Duration
+	// An idle session hears the councillors ten times a second, and the servers only once. So when all fall silent it asks the servers
+	// at once, to learn whether it has lost only the councillors. These say that it has asked and been answered, since it last heard one.
+	hasCalledOut, wasAnswered bool
 }
 
 func (s *Session) endSilence(from charter.ID) {
-	if s.silences.anybody = 0; s.silences.servers > 0 && s.charter().Is(from, charter.Server) {
-		s.silences.servers = 0
+	q := &s.silences
+	if q.anybody = 0; (q.servers > 0 || q.hasCalledOut) && s.charter().Is(from, charter.Server) {
+		q.servers, q.wasAnswered = 0, q.hasCalledOut
 	}
-	if s.silences.lostCouncil && s.charter().Is(from, charter.Councillor) {
-		s.silences.lostCouncil = false
+	if q.council > 0 && s.charter().Is(from, charter.Councillor) {
+		q.council, q.hasCalledOut, q.wasAnswered = 0, false, false
 	}
 }
 
 func (s *Session) tickSilences(now time.Duration) {
 	q := &s.silences
 	passed := min(now-q.tickedAt, 2*TickEvery)
-	q.anybody, q.servers, q.time, q.tickedAt = q.anybody+passed, q.servers+passed, q.time+passed, now
-	q.lostCouncil = q.lostCouncil || q.anybody >= aloneAfter
+	q.anybody, q.servers, q.council, q.time, q.tickedAt = q.anybody+passed, q.servers+passed, q.council+passed, q.time+passed, now
+	if q.anybody >= aloneAfter/2 && !q.hasCalledOut {
+		q.hasCalledOut, s.watching.dueAt = true, now
+	}
 	if s.knowsTime() {
 		q.time = 0
 	}
@@ -47,9 +51,9 @@ func (s *Session) tickSilences(now time.Duration) {
 func (s *Session) Isolation() Isolation {
 	switch q := &s.silences; {
 	case !s.watching.on:
-	case q.anybody >= aloneAfter || q.servers >= partlyAloneAfter:
+	case q.anybody >= aloneAfter && !q.wasAnswered || q.servers >= partlyAloneAfter:
 		return Alone
-	case q.time >= partlyAloneAfter || q.lostCouncil:
+	case q.time >= partlyAloneAfter || q.hasCalledOut && q.council >= aloneAfter: // what it knows of the time is about to lapse
 		return WithoutTime
 	}
 	return InTouch
