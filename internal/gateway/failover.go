@@ -74,15 +74,20 @@ const (
 	lastTry = 100 * time.Millisecond
 )
 
+// isRetrying reports whether a call is from etcd's Go client, and may be left to that to try again.
+// Only a deadline shows which try is the last, and may tell the reason. A gateway that has never served is most likely set up wrongly, so it must tell that.
+func (g *Gateway) isRetrying(c *grpcserver.Call) bool {
+	return c.HasMetadata(rpctypes.MetadataClientAPIVersionKey) && (!c.Deadline.IsZero() || g.lookout.hasServed.Load())
+}
+
 // sendsAway refuses a call of etcd's Go client that another gateway should have, and reports whether it does.
 // The refusal is a little late, so that a client with no other address goes on trying for as long as its call would have been held.
 func (g *Gateway) sendsAway(c *grpcserver.Call, kind client.Kind) bool {
-	if g.lookout.handicap(kind != client.Get) == "" || c.Metadata(rpctypes.MetadataClientAPIVersionKey) == nil {
+	if g.lookout.handicap(kind != client.Get) == "" || !g.isRetrying(c) {
 		return false
 	}
 	left := g.timeoutFor(c.Deadline)
-	// Only a deadline shows which try is the last, and may tell the reason. A gateway that has never served is most likely set up wrongly, so it must tell that.
-	if left < lastTry || c.Deadline.IsZero() && !g.lookout.hasServed.Load() {
+	if left < lastTry {
 		return false
 	}
 	g.metrics.observe(etcdDoor, kind, Refused, 0)

@@ -83,6 +83,25 @@ func TestAGatewayThatHasLostTheCouncillorsGoesOnSendingWritesAway(t *testing.T) 
 	}
 }
 
+// Between two rounds of asking the servers, it hears nobody for longer than it takes to count as alone.
+func TestAnIdleGatewayThatHasLostTheCouncillorsKeepsItsReads(t *testing.T) {
+	t.Parallel()
+	u := union{labtest.InProcess(t, 4, 4, 5, 1)}
+	cfg, cut := u.severable(t, "c5")
+	ailing := door{t, open(t, cfg)}
+	ailing.put("k", "v")
+	cut(u.Charter.Councillors())
+	blamesTheTime := func() bool { return strings.Contains(ailing.Handicap(), "time") }
+	eventually(t, "it blames only the time for two rounds", func() bool {
+		for range 100 {
+			if time.Sleep(20 * time.Millisecond); !blamesTheTime() {
+				return false
+			}
+		}
+		return true
+	})
+}
+
 func TestToolsNginxGoesRoundAGatewayThatIsCutOff(t *testing.T) {
 	t.Parallel()
 	labtest.Tool(t, "nginx")

@@ -110,9 +110,10 @@ func (g *Gateway) httpHandler() http.Handler {
 	keyed := map[string]func(http.ResponseWriter, *http.Request, []byte) *Problem{
 		KeyPath: g.serveKey, HistoryPath: g.historian.serveHistory, ReceiptsPath: g.historian.serveReceipts,
 	}
+	policies := []string{policy}
 	var otherSites http.CrossOriginProtection
 	return route(func(w http.ResponseWriter, r *http.Request) *Problem {
-		w.Header().Set("Content-Security-Policy", policy)
+		w.Header()["Content-Security-Policy"] = policies
 		if otherSites.Check(r) != nil {
 			return errOtherSite
 		}

@@ -246,3 +246,19 @@ func TestAnUnsetVariableEmptiesNoRecord(t *testing.T) {
 	d.want(200, "PUT", k, "", kind, "application/octet-stream", "If-Match", tag)
 	d.want(200, "PUT", k, "")
 }
+
+func TestACallerMayDeclineItsReceipt(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 1)
+	d := door{t, g}
+	for _, method := range []string{"PUT", "GET", "DELETE"} {
+		body := map[string]string{"PUT": "v"}[method]
+		d.want(400, method, "/v1/kv/k", body, gateway.ReceiptHeader, "no")
+		if got := d.want(200, method, "/v1/kv/k", body, gateway.ReceiptHeader, "false"); got.header.Get(gateway.ReceiptHeader) != "" || got.header.Get("ETag") == "" {
+			t.Errorf("%s got the headers %v", method, got.header)
+		}
+	}
+	if got := d.want(404, "GET", "/v1/kv/k", "", gateway.ReceiptHeader, "true"); got.header.Get(gateway.ReceiptHeader) == "" {
+		t.Error("a caller that wants a receipt has none")
+	}
+}

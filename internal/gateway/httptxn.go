@@ -55,6 +55,7 @@ func (g *Gateway) serveTxn(w http.ResponseWriter, r *http.Request) *Problem {
 		return problem
 	}
 	c := g.webCall(w, r)
+	c.isRepeated = c.failsOver && txn.Writes()
 	result, problem := await(func(then func(*client.TxnResult, *Problem)) { c.startTxn(txn, then) })
 	if problem != nil && problem.Reason == errReused.Reason {
 		return c.repeatAsWrite(w, &txn)

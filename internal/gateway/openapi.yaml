@@ -43,6 +43,10 @@ paths:
           Names a write, for a day. A repeat through any gateway of the firm gets the first outcome. Another write to this key
           under the same name gets 422. Draw it at random, as a UUID. It means nothing on a read.
         schema: {type: string, minLength: 1, maxLength: 255}
+      - name: Ledgerwatch-Receipt
+        in: header
+        description: With `false` the answer has no receipt, which saves 3 KiB and some of the gateway's time. A write's receipt is still kept, if the gateway keeps them.
+        schema: {type: boolean, default: true}
     get:
       operationId: get
       tags: [records]
@@ -54,7 +58,7 @@ paths:
           description: The value.
           headers:
             ETag: {$ref: "#/components/headers/ETag"}
-            Ledgerwatch-Receipt: {description: As for a write. Only a read at a revision lacks it., schema: {type: string, format: byte}}
+            Ledgerwatch-Receipt: {description: "As for a write. A read at a revision lacks it, as does one that declines it.", schema: {type: string, format: byte}}
             Ledgerwatch-Writer: {description: The client that signed the value., schema: {type: string}}
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         "400": {$ref: "#/components/responses/Invalid"}
@@ -532,8 +536,7 @@ components:
       description: The outcome is that of an earlier request with this idempotency key.
       schema: {type: string, enum: ["true"]}
     Receipt:
-      description: The result with the signatures of three firms, as an evidence file in base64. It can take the headers over 4 KiB.
-      required: true
+      description: The result with the signatures of three firms, as an evidence file in base64. It can take the headers over 4 KiB. It is there unless the request declines it.
       schema: {type: string, format: byte}
 
   responses:

@@ -58,6 +58,10 @@ func (d door) conform(request *http.Request, got response) {
 		}
 		return
 	}
+	isJudgedWrite := strings.HasPrefix(request.URL.Path, gateway.KeyPath) && (got.code == http.StatusPreconditionFailed || got.code == http.StatusOK && request.Method != http.MethodGet)
+	if isJudgedWrite && got.header.Get(gateway.ReceiptHeader) == "" && request.Header.Get(gateway.ReceiptHeader) != "false" {
+		d.Errorf("%s %.60s gave a %d with no receipt", request.Method, request.URL.Path, got.code)
+	}
 	route := &routers.Route{Spec: described(), PathItem: item, Method: request.Method, Operation: item.GetOperation(request.Method)}
 	if err := openapi3filter.ValidateResponse(d.Context(), &openapi3filter.ResponseValidationInput{
 		RequestValidationInput: &openapi3filter.RequestValidationInput{Request: request, Route: route},

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -118,7 +119,7 @@ func (l *Log) flush() error {
 	written, err := l.write(lines)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.pending, l.fault = l.pending[written:], err
+	l.pending, l.fault = slices.Delete(l.pending, 0, written), err
 	return err
 }
 

@@ -88,14 +88,10 @@ type peeked struct {
 	first []byte
 }
 
-// awaitRequest keeps a connection from the HTTP server until it is used, as the server's time for a request would begin at once.
-// HTTP/2 has no such time, and the server must see its TLS.
-func awaitRequest(ctx context.Context, conn net.Conn) net.Conn {
-	if secure, ok := conn.(*tls.Conn); ok && secure.ConnectionState().NegotiatedProtocol == http2.NextProtoTLS {
-		return conn
-	}
-	conn, _ = peek(ctx, conn)
-	return &gathering{Conn: conn}
+// choseHTTP2 reports whether a caller has chosen HTTP/2 in its handshake. The server must then see its TLS.
+func choseHTTP2(conn net.Conn) bool {
+	secure, ok := conn.(*tls.Conn)
+	return ok && secure.ConnectionState().NegotiatedProtocol == http2.NextProtoTLS
 }
 
 // peek waits for a connection's first bytes, and tells HTTP/2 from any other protocol, or none.

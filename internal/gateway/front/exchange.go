@@ -42,13 +42,12 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 
 // metered holds requests to their callers' shares, and keeps answers from caches and other sites.
 func metered(next http.Handler) http.Handler {
+	noStore, noSniff, sameOrigin := []string{"no-store"}, []string{"nosniff"}, []string{"same-origin"}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A stored copy would be a stale read; and values are written by other
 		// firms, so no browser may run one or hand it to another site.
 		h := w.Header()
-		h.Set("Cache-Control", "no-store")
-		h.Set("X-Content-Type-Options", "nosniff")
-		h.Set("Cross-Origin-Resource-Policy", "same-origin")
+		h["Cache-Control"], h["X-Content-Type-Options"], h["Cross-Origin-Resource-Policy"] = noStore, noSniff, sameOrigin
 
 		conn := r.Context().Value(connKey{}).(net.Conn)
 		e := &exchange{ResponseWriter: w, body: r.Body, conn: conn, account: accountOf(conn), crowded: ErrCrowded, length: int(r.ContentLength)}

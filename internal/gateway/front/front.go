@@ -1,6 +1,6 @@
 // Package front is the side of a gateway that faces its callers, and knows nothing of the store.
 // It listens at the two doors (listen.go), checks and renews certificates (tls.go), holds each
-// caller to its share (admit.go, exchange.go), reads requests strictly (request.go), and knows those that may be old (pauses.go).
+// caller to its share (admit.go, exchange.go), reads requests strictly (request.go), serves plain ones quickly (lane.go), and knows those that may be old (pauses.go).
 //
 // Whoever reaches a gateway acts as its client. So it listens on loopback only,
 // unless its callers must show a certificate.
@@ -105,15 +105,32 @@ func (d *Doors) HTTPAddress() string { return d.http.Addr().String() }
 // Usage returns how much the callers hold.
 func (d *Doors) Usage() share.Usage { return d.cfg.Pool.Usage() }
 
+// Web is what answers at the HTTP door.
+type Web struct {
+	http.Handler
+	// Quick begins the paths that may be served in the fast lane (lane.go). They must answer with no body, or by [Send] and its like.
+	Quick string
+}
+
 // Serve answers at both doors until ctx ends, and then lets the calls under way finish.
-func (d *Doors) Serve(ctx context.Context, etcd *grpcserver.Server, web http.Handler) {
+func (d *Doors) Serve(ctx context.Context, etcd *grpcserver.Server, web Web) {
 	// A write that was cut off would leave its caller not knowing the outcome, so each gets its full time.
 	patience := d.cfg.Timeout + time.Second
 	var running sync.WaitGroup
 	requests, probes := newQueue(d.http.Addr()), newQueue(d.etcd.Addr())
+	web.Handler = d.guard(web.Handler)
 	running.Go(func() { d.serveHTTP(ctx, requests, web, patience) })
-	running.Go(func() { d.serveHTTP(ctx, probes, pageHandler(etcd.Page), patience) })
-	running.Go(func() { d.admit(ctx, d.http, func(conn net.Conn) { requests.push(awaitRequest(ctx, conn)) }) })
+	running.Go(func() { d.serveHTTP(ctx, probes, d.guard(pageHandler(etcd.Page)), patience) })
+	running.Go(func() {
+		d.admit(ctx, d.http, func(conn net.Conn) {
+			if !choseHTTP2(conn) {
+				conn = d.serveInLane(ctx, conn, web, patience)
+			}
+			if conn != nil {
+				requests.push(conn)
+			}
+		})
+	})
 	running.Go(func() {
 		d.admit(ctx, d.etcd, func(conn net.Conn) {
 			if peeked, isHTTP2 := peek(ctx, conn); isHTTP2 {
@@ -128,12 +145,17 @@ func (d *Doors) Serve(ctx context.Context, etcd *grpcserver.Server, web http.Han
 	running.Wait()
 }
 
-func (d *Doors) serveHTTP(ctx context.Context, l net.Listener, handler http.Handler, patience time.Duration) {
+// guard puts before a handler what every request must pass.
+func (d *Doors) guard(handler http.Handler) http.Handler {
 	if d.cfg.TLS == nil {
 		handler = loopbackHosts(handler)
 	}
+	return metered(handler)
+}
+
+func (d *Doors) serveHTTP(ctx context.Context, l net.Listener, handler http.Handler, patience time.Duration) {
 	server := &http.Server{
-		Handler:           metered(handler),
+		Handler:           handler,
 		ConnContext:       withConn,
 		MaxHeaderBytes:    maxHeader,
 		IdleTimeout:       -1,

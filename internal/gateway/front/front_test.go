@@ -63,10 +63,18 @@ type fixture struct {
 	*front.Doors
 	ailing atomic.Bool
 	held   chan *grpcserver.Call
+
+	heldOverHTTP chan heldRequest
+}
+
+// A heldRequest is answered once release is closed.
+type heldRequest struct {
+	ctx     context.Context
+	release chan struct{}
 }
 
 func start(t *testing.T, secure *tls.Config) *fixture {
-	f := &fixture{held: make(chan *grpcserver.Call, 1024)}
+	f := &fixture{held: make(chan *grpcserver.Call, 1024), heldOverHTTP: make(chan heldRequest, 1)}
 	f.Doors = must(front.Open(front.Config{
 		Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0", TLS: secure, Pool: share.NewPool(places, room), Logger: slog.New(slog.DiscardHandler),
 	}))
@@ -79,6 +87,11 @@ func start(t *testing.T, secure *tls.Config) *fixture {
 		Handshake: patience, MaxRequest: maxValue, MaxCalls: cap(f.held),
 	}
 	web := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/hold" {
+			held := heldRequest{r.Context(), make(chan struct{})}
+			f.heldOverHTTP <- held
+			<-held.release
+		}
 		var body []byte
 		revision, has, problem := front.Condition(r)
 		if problem == nil && r.Method == http.MethodPut {
@@ -91,7 +104,7 @@ func start(t *testing.T, secure *tls.Config) *fixture {
 		}
 	})
 	var serving sync.WaitGroup
-	serving.Go(func() { f.Serve(t.Context(), etcd, web) })
+	serving.Go(func() { f.Serve(t.Context(), etcd, front.Web{Handler: web, Quick: "/"}) })
 	t.Cleanup(func() {
 		serving.Wait()
 		eventually(t, "all is given back", func() bool { return f.Usage().FreeBytes == room && f.Usage().Connections == 0 })

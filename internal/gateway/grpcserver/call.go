@@ -1,6 +1,7 @@
 package grpcserver
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -64,6 +65,11 @@ func (c *Call) Metadata(name string) (values []string) {
 		}
 	}
 	return values
+}
+
+// HasMetadata reports whether [Call.Metadata] would return any value.
+func (c *Call) HasMetadata(name string) bool {
+	return slices.ContainsFunc(c.metadata, func(f hpack.HeaderField) bool { return f.Name == name })
 }
 
 // TrailerRoom returns the longest trailer that the caller's library takes. It would fail a call with a longer one, whatever that has done.

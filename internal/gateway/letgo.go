@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"container/list"
+	"sync"
+	"time"
+
+	"quayside.example/ledgerwatch/client"
+)
+
+// A gateway learns that it is cut off only after it has taken some calls. It lets those go whose callers are sure
+// to repeat them at another, and safely. The client may yet carry out such a write, but under the same idempotency key.
+
+// A call is let go if it has waited letGoAfter, so that a gateway that only lacks the time still serves the reads that need none.
+const letGoAfter, letGoEvery = 250 * time.Millisecond, 100 * time.Millisecond
+
+var (
+	errReadLetGo  = Refused.Because("%v (this gateway is cut off from the union); it is safe to send again", client.ErrRefused)
+	errWriteLetGo = Unknown.Because("%v (this gateway is cut off from the union); send it again with the same idempotency key, within an hour", client.ErrUnknown)
+)
+
+// repeatables are the operations under way that may be let go. It is safe for concurrent use.
+type repeatables struct {
+	mu      sync.Mutex
+	waiting list.List // of *repeatable, oldest first
+}
+
+type repeatable struct {
+	since time.Time
+	letGo func()
+}
+
+// orLetGo returns an ending for one of a call's operations. It calls then, unless that has been told that the operation is let go.
+func orLetGo[Result any, Ending ~func(*Result, *Problem)](c *call, writes bool, idempotencyKey string, then Ending) Ending {
+	if !c.isRepeated || writes && idempotencyKey == "" {
+		return then
+	}
+	why := errReadLetGo
+	if writes {
+		why = errWriteLetGo
+	}
+	place := c.repeatables.add(func() { then(nil, why) })
+	return func(result *Result, problem *Problem) {
+		if !c.repeatables.remove(place) {
+			then(result, problem)
+		}
+	}
+}
+
+func (r *repeatables) add(letGo func()) *list.Element {
+	waiting := &repeatable{time.Now(), letGo}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.waiting.PushBack(waiting)
+}
+
+// remove takes away an operation that has ended.
+func (r *repeatables) remove(place *list.Element) (wasLetGo bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.waiting.Remove(place) == nil
+}
+
+// letGo ends those that have waited long enough.
+func (r *repeatables) letGo() {
+	var old []*repeatable
+	r.mu.Lock()
+	for first := r.waiting.Front(); first != nil && time.Since(first.Value.(*repeatable).since) >= letGoAfter; first = r.waiting.Front() {
+		old = append(old, r.waiting.Remove(first).(*repeatable))
+		first.Value = nil
+	}
+	r.mu.Unlock()
+	for _, waiting := range old {
+		waiting.letGo()
+	}
+}
