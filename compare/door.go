@@ -3,37 +3,20 @@ package main
 import (
 	"context"
 	"fmt"
-	"strings"
-	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/status"
 
 	"quayside.example/ledgerwatch/client"
-)
-
-const (
-	// Up to maxIdle workers wait for more, because growing a new stack for every call would cost a good part of
-	// the client's time. The last to have worked goes first, while its stack is still in the cache.
-	maxIdle = 512
-	// Calls beyond maxWorkers wait in line, which counts as waiting like any other. Tens of
-	// thousands of goroutines would slow this client so much that it never caught up.
-	maxWorkers = 2048
 )
 
 // A door is one connection to etcd's KV API, whoever serves it. It never retries.
 type door struct {
 	*grpc.ClientConn
 	kv pb.KVClient
-
-	mu      sync.Mutex
-	workers int
-	idle    []chan func()
-	line    []func()
+	crew
 }
 
 func dial(address string) (*door, error) {
@@ -49,47 +32,7 @@ func (d *door) Endpoint() string { return d.Target() }
 
 // Start never waits for an earlier call. The load bounds how many are under way.
 func (d *door) Start(op client.Op, timeout time.Duration, done func(*client.Result, error)) {
-	deadline := time.Now().Add(timeout)
-	call := func() {
-		ctx, cancel := context.WithDeadline(context.Background(), deadline)
-		defer cancel()
-		r, err := d.do(ctx, op)
-		if status.Code(err) == codes.Unavailable && strings.Contains(err.Error(), client.ErrOverloaded.Error()) {
-			err = client.ErrOverloaded
-		} else if err != nil {
-			err = fmt.Errorf("%w: %w", client.ErrUnknown, err)
-		}
-		done(r, err)
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	switch last := len(d.idle) - 1; {
-	case last >= 0:
-		d.idle[last] <- call
-		d.idle = d.idle[:last]
-	case d.workers < maxWorkers:
-		d.workers++
-		go d.worker(call)
-	default:
-		d.line = append(d.line, call)
-	}
-}
-
-func (d *door) worker(call func()) {
-	for next := make(chan func(), 1); call != nil; call = <-next {
-		call()
-		d.mu.Lock()
-		if len(d.line) > 0 {
-			next <- d.line[0]
-			d.line[0], d.line = nil, d.line[1:]
-		} else if len(d.idle) < maxIdle {
-			d.idle = append(d.idle, next)
-		} else {
-			d.workers--
-			close(next)
-		}
-		d.mu.Unlock()
-	}
+	d.start(d.do, op, timeout, done)
 }
 
 func (d *door) do(ctx context.Context, op client.Op) (*client.Result, error) {

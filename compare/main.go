@@ -28,6 +28,7 @@ type options struct {
 	load                    bench.Config
 	then                    []int
 	sweep, leaderOnly, lone bool
+	http, noReceipts        bool
 	endpoints, timeline     string
 	rtt                     time.Duration
 	connections, procs      int
@@ -51,6 +52,10 @@ func main() {
 		o.load.Mix, err = bench.ParseMix(text)
 		return err
 	})
+	flag.IntVar(&o.load.ValueSize, "value-size", bench.DefaultValueSize, "the mean bytes of a value")
+	// These time the gateways' other door. Off by default, as etcd has no such door. They gain no speed (journal/cheaper-doors.md).
+	flag.BoolVar(&o.http, "http", false, "call Ledgerwatch's gateways over HTTP, and not by etcd's API")
+	flag.BoolVar(&o.noReceipts, "no-receipts", false, "with -http, decline the receipts, which etcd's API gives only if asked")
 	flag.IntVar(&o.load.Watchers, "watchers", 0, "watches of every key, dealt to the gateways in turn")
 	flag.IntVar(&o.load.Keys, "keys", bench.DefaultKeys, "fresh keys stored beforehand")
 	// A sweep finds each system's peak. Off by default, as it takes many runs. Turn it on to compare throughput. It gains no speed

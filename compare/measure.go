@@ -20,8 +20,9 @@ const settle = time.Second
 type system struct {
 	servers   int
 	endpoints []string
-	pids      []int // of everything on the servers' side of the API
-	gateways  []int // those of them that are gateways
+	web       []string // the gateways' addresses for HTTP
+	pids      []int    // of everything on the servers' side of the API
+	gateways  []int    // those of them that are gateways
 	auditLag  func(context.Context) time.Duration
 	close     func() error
 }
@@ -54,8 +55,15 @@ func compare(ctx context.Context, name string, o options) (err error) {
 		defer runtime.GOMAXPROCS(cores)
 	}
 
+	if o.http && len(s.web) == 0 {
+		return errors.New("only gateways are called over HTTP: add -systems ledgerwatch")
+	}
 	var doors []bench.Door
 	for i := range o.connections {
+		if o.http {
+			doors = append(doors, newWebDoor(s.web[i%len(s.web)], o.noReceipts))
+			continue
+		}
 		d, err := dial(s.endpoints[i%len(s.endpoints)])
 		if err != nil {
 			return err

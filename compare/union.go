@@ -10,7 +10,8 @@ import (
 
 // useRunning stands for a store that somebody else has started. Its costs are not known here.
 func useRunning(_ context.Context, _ string, o options) (*system, error) {
-	return &system{endpoints: strings.Split(o.endpoints, ","), close: func() error { return nil }}, nil
+	addresses := strings.Split(o.endpoints, ",")
+	return &system{endpoints: addresses, web: addresses, close: func() error { return nil }}, nil
 }
 
 // startUnion runs the unmodified program. The gateways count as servers: they sign,
@@ -27,6 +28,7 @@ func startUnion(ctx context.Context, dir string, o options) (*system, error) {
 	}
 	for _, g := range m.Gateways {
 		s.pids, s.gateways, s.endpoints = append(s.pids, g.PID), append(s.gateways, g.PID), append(s.endpoints, g.Etcd)
+		s.web = append(s.web, g.HTTP)
 	}
 	return s, nil
 }

@@ -148,6 +148,8 @@ But two signatures of three are not final, and the patches for that never conver
 - [gateway.md](gateway.md): etcd's API and HTTP. *Partly superseded.*
 - [keeping-receipts.md](keeping-receipts.md): receipts and confirmation for every caller. *Partly superseded.*
 - [through-gateways.md](through-gateways.md): the main job beside etcd, and why shorter batches do not pay.
+- [cheaper-doors.md](cheaper-doors.md): a fast lane for HTTP, and the main job beside etcd under rules 5.
+- [losing-a-gateway.md](losing-a-gateway.md): a pulse for etcd's Go client, letting calls go, and hasty gets in nginx.
 - [grpc-server.md](grpc-server.md): grpc-go nearly doubles what a gateway costs, so our own server learnt streams.
 - [cheaper-calls.md](cheaper-calls.md): what a plain call costs a gateway at each door, and the union beside etcd.
 - [gateway-pipeline.md](gateway-pipeline.md): a gateway that overlaps its work; each tuning trick on and off; grpc-go again. *Partly superseded.*

@@ -19,4 +19,4 @@ The file is read each second, and not at each connection as the certificates are
 The gateway's own log drops lines when its reader stalls, which suits a log for operators. Here a dropped line is a write with no name.
 Syncing each line before the answer would add a sync to every write. So lines wait in memory, and a full buffer refuses writes. A crash can lose 20 ms of lines; the key's history still names the gateway.
 
-Both are off by default. Without them a call pays a few comparisons with nil. Their cost when on was not measured.
+Both are off by default. Without them a call pays a few comparisons with nil. When on, the policy costs 0.3 µs a call, and the log 5 µs a write ([cheaper-doors.md](cheaper-doors.md)).
