@@ -4,7 +4,7 @@
 set -u
 
 run() { # LABEL CORES FLAG...
-	taskset -c "$2" bin/compare -duration 4s -timeout 3s "${@:3}" 2>&1 >/dev/null | grep -E '^(etcd|ledgerwatch|compare)' |
+	taskset -c "$2" bin/compare -duration 3s -timeout 3s "${@:3}" 2>&1 >/dev/null | grep -E '^(etcd|ledgerwatch|compare)' |
 		sed -E "s/^[a-z]+ +/$1 /; s/ operations.s| ms| of server-side CPU each| of it in gateways//g"
 }
 small=(-systems ledgerwatch -servers 4 -shards 32 -connections 2)

@@ -54,3 +54,4 @@ A get first gives each gateway 0.7 s, and only then waits. A get that is slow ev
 
 It heard servers once a second, and counted as alone after 0.6 s without any frame. So for part of each second it sent reads away. It now asks the servers once at 0.3 s, and if one answers, only their own silence makes it alone.
 Asking at each such silence was rejected, as every idle gateway would triple its asking while the council is down.
+The first version called itself timeless before any server had answered. So a gateway that was wholly cut off took gets for a moment after it had begun to refuse writes, which `TestToolsNginxGoesRoundAGatewayThatIsCutOff` caught. The trial above is from before that mend.

@@ -53,7 +53,7 @@ func (s *Session) Isolation() Isolation {
 	case !s.watching.on:
 	case q.anybody >= aloneAfter && !q.wasAnswered || q.servers >= partlyAloneAfter:
 		return Alone
-	case q.time >= partlyAloneAfter || q.hasCalledOut && q.council >= aloneAfter: // what it knows of the time is about to lapse
+	case q.time >= partlyAloneAfter || q.wasAnswered && q.council >= aloneAfter: // what it knows of the time is about to lapse
 		return WithoutTime
 	}
 	return InTouch
