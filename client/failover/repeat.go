@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,6 +16,9 @@ import (
 
 // These are as the gateway's documents give them.
 const idempotencyMetadata, outcomeTrailer = "idempotency-key", "ledgerwatch-outcome"
+
+// cannotRepeat is in a gateway's refusal of a key for a write with a lease or a range. Such a write is sent once, without one.
+const cannotRepeat = "take no idempotency key"
 
 // RepeatsMetadata tells a gateway that a write will be sent again if its outcome is unknown. So one that is cut off need not hold it.
 const RepeatsMetadata = "ledgerwatch-repeats"
@@ -34,12 +38,17 @@ func repeatWrites(ctx context.Context, method string, request, reply any, conn *
 	if !slices.Contains(writes, method) {
 		return invoke(ctx, method, request, reply, conn, options...)
 	}
-	if given, _ := metadata.FromOutgoingContext(ctx); given[idempotencyMetadata] == nil {
+	original := ctx
+	given, _ := metadata.FromOutgoingContext(ctx)
+	if given[idempotencyMetadata] == nil {
 		ctx = metadata.AppendToOutgoingContext(ctx, idempotencyMetadata, rand.Text())
 	}
 	ctx = metadata.AppendToOutgoingContext(ctx, RepeatsMetadata, "true")
 	var trailer metadata.MD
 	err := invoke(ctx, method, request, reply, conn, append(slices.Clip(options), grpc.Trailer(&trailer))...)
+	if given[idempotencyMetadata] == nil && status.Code(err) == codes.InvalidArgument && strings.Contains(err.Error(), cannotRepeat) {
+		return invoke(original, method, request, reply, conn, options...)
+	}
 	if isBroken := status.Code(err) == codes.Unavailable && trailer[outcomeTrailer] == nil; !isBroken && status.Code(err) != codes.Unknown {
 		return err
 	}

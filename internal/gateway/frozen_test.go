@@ -97,6 +97,16 @@ func TestEtcdsGoClientGoesRoundAFrozenGatewayAndWritesOnce(t *testing.T) {
 	}
 }
 
+func TestAWriteThatTakesNoIdempotencyKeyIsSentWithout(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 1)
+	c, ctx := failingOver(t, g.EtcdAddress()), labtest.Context(t)
+	must(c.Put(ctx, "k", "v", etcd.WithLease(must(c.Grant(ctx, 600)).ID)))
+	if deleted := must(c.Delete(ctx, "k", etcd.WithPrefix())).Deleted; deleted != 1 {
+		t.Errorf("%d keys were deleted", deleted)
+	}
+}
+
 func TestAWriteThatALostGatewayHadIsNeverCalledRefused(t *testing.T) {
 	t.Parallel()
 	_, g := serving(t, 1)
