@@ -19,7 +19,10 @@ A shard now beats each second only for 11 s after a client's ordered call, or wh
 
 The grounds against a leader had all assumed a receipt each second. They now ask whether one is *awaited*: for an entry, for a new charter, or for the pulse.
 
-**The price:** the revision in the header of a get from an idle shard can be a minute old, and a leader that pings but does not work is found at the first call.
+**The price:** the first get from a sleeping shard goes through its ledger, and a leader that pings but does not work is found at the first call.
+
+At first that get was answered directly, with a revision up to a minute old. The manual had promised a second or two, so a program that read other keys at that revision missed writes that had long been acknowledged.
+Now a client takes no direct answer whose revision is 2.5 s old. So a shard that is only read stays awake, and costs what it did. A watermark in the answer would spare that, but would change the rule for direct reads and their proofs.
 
 ## Watermarks
 

@@ -295,7 +295,9 @@ func TestAMemberThatIgnoresDirectReadsDelaysFewGets(t *testing.T) {
 			s.Fatalf("%d of %d gets were delayed", delayed, gets)
 		}
 		s.Tamper(nil)
-		s.Wait(30 * second)
+		s.Wait(27 * second)
+		s.expect(alice, "k", "old") // which wakes the shard
+		s.Wait(3 * second)
 		s.expectDirect(bob, "k", "old")
 	})
 }

@@ -182,3 +182,28 @@ func TestARevisionJustAheadIsNotCalledTheFutureAfterAllHaveRestarted(t *testing.
 		s.Wait(11 * second)
 	})
 }
+
+// A program gets one key, and reads others at the revision of that answer.
+func TestAGetFromASleepingShardGivesARecentRevision(t *testing.T) {
+	play(t, sim.Setting{Shards: 2}, func(s *scene) {
+		idle, busy := referencetest.Key(s.Charter(), 0, "idle"), referencetest.Key(s.Charter(), 1, "busy")
+		s.put(alice, idle, "old")
+		for _, lull := range []time.Duration{8 * second, 12 * second, 20 * second, 40 * second} {
+			s.Wait(lull)
+			written := s.put(alice, busy, "new")
+			s.Wait(3 * second)
+			if at := s.must(bob, get(idle)).Index; at < written {
+				s.Errorf("after a lull of %v, a get's revision is %v below a write that ended three seconds before it", lull, time.Duration(written-at))
+			}
+		}
+		for range 100 { // they wake it as it falls asleep, but need no entry of their own
+			s.Wait(second / 3)
+			if r := s.must(bob, get(idle)); !r.Direct {
+				s.Wait(2 * second)
+				if !s.must(bob, get(idle)).Direct {
+					s.Fatal("gets go through the ledger of a shard that is awake")
+				}
+			}
+		}
+	})
+}
