@@ -61,7 +61,7 @@ func (f *ClaimsAsk) append(b []byte, _ *coder) []byte {
 }
 
 func (f *ClaimsAsk) read(r *wire.Reader, c *coder) {
-	if f.Detour.read(r, c); f.Detour.isBetweenServers() != c.checker.Charter().Is(c.from, charter.Server) {
+	if f.Detour.read(r); f.Detour.isBetweenServers() != c.checker.Charter().Is(c.from, charter.Server) {
 		r.Fail("a server asks for claims only for a client, and a client only for itself")
 	}
 	f.ID = r.Uint()
@@ -169,7 +169,7 @@ func (f *Claims) append(b []byte, c *coder) []byte {
 }
 
 func (f *Claims) read(r *wire.Reader, c *coder) {
-	f.Detour.read(r, c)
+	f.Detour.read(r)
 	f.ID, f.Query = r.Uint(), new(reference.Query)
 	f.Query.Read(r)
 	f.Declines = wire.ReadList(r, MaxParts, func(d *Decline, r *wire.Reader) {

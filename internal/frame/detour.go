@@ -27,12 +27,15 @@ func (d Detour) append(b []byte) []byte {
 	return wire.AppendUint(wire.AppendUint(b, d.Reader.Member), d.Reader.Conn)
 }
 
-func (d *Detour) read(r *wire.Reader, c *coder) {
+func (d *Detour) read(r *wire.Reader) {
 	if d.Server = charter.ID(r.UintBelow(1 << 32)); !d.IsTaken() {
 		return
 	}
 	d.Reader = transport.Peer{Member: charter.ID(r.UintBelow(1 << 32)), Conn: r.Uint()}
-	if terms := c.checker.Charter(); !terms.Is(d.Server, charter.Server) || d.isBetweenServers() && !terms.Is(d.Reader.Member, charter.Client) {
-		r.Fail("a detour that is not between a client and a server")
-	}
+}
+
+// IsKnownTo reports whether it is between a client and a server of a charter, or is not taken. Decoding must not ask that:
+// an honest member passes on names that its peer has yet to learn, and would lose its connection.
+func (d Detour) IsKnownTo(terms *charter.Charter) bool {
+	return !d.IsTaken() || terms.Is(d.Server, charter.Server) && (!d.isBetweenServers() || terms.Is(d.Reader.Member, charter.Client))
 }

@@ -245,7 +245,7 @@ func (s *Session) takeClaims(from *peer, f *frame.Claims, now time.Duration) {
 		return
 	}
 	if f.Detour.IsTaken() {
-		if !r.admitsDetour(f) {
+		if !f.Detour.IsKnownTo(s.charter()) || !r.admitsDetour(f) {
 			return
 		}
 		from, f = s.peer(f.Detour.Server), sealedPartOf(f)

@@ -171,3 +171,15 @@ func TestFourFirmsWriteOnceTheCutOrTheCrashHasEnded(t *testing.T) {
 		})
 	}
 }
+
+// The stage fails the test at any frame of an honest server that another cannot decode.
+func TestADetourForAClientThatAServerHasYetToLearnCostsNoConnection(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		const newcomer = 1000
+		s.Send(c, b, &frame.ClaimsAsk{
+			Query: reference.Query{Spans: reference.Spans{everything}, Through: s.expectListing(0, "k=old")}, Stop: reference.EndOfKeys,
+			Parts: []frame.Part{{Epoch: s.Epoch().Number, Lines: 1, Advances: true}}, Detour: frame.Detour{Server: b, Reader: transport.Peer{Member: newcomer, Conn: 1}},
+		})
+		s.Wait(second)
+	})
+}
