@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/clock"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/member"
@@ -52,7 +54,9 @@ func (w *world) leaveFault() (mend func()) {
 	const forGood = time.Hour
 	var absent []*machine
 	for range w.rand.IntN(1 + len(w.charter.Councillors()) - w.charter.Quorum()) {
-		absent = append(absent, pick(w, w.councillors...))
+		if more := append(absent, pick(w, w.councillors...)); w.canHandOverWithout(more) {
+			absent = more
+		}
 	}
 	isBearable := len(w.storm.hurt) == 0 && !w.oneIn(4)
 	if !isBearable {
@@ -86,6 +90,24 @@ func (w *world) leaveFault() (mend func()) {
 			w.start(m)
 		}
 	}
+}
+
+// canHandOverWithout reports whether each earlier council that may still keep the union's time has its quorum, which the manual demands.
+func (w *world) canHandOverWithout(absent []*machine) bool {
+	oldest := w.charter.Version()
+	for _, id := range w.charter.Councillors() {
+		if m := w.machines[id]; m != nil && m.timeRecord.State != clock.Joining {
+			oldest = min(oldest, max(m.timeRecord.List, 0))
+		}
+	}
+	for version := oldest; version < w.charter.Version(); version++ {
+		terms := w.charter.At(version)
+		isAbsent := func(id charter.ID) bool { return slices.Contains(absent, w.machines[id]) }
+		if len(slices.DeleteFunc(slices.Clone(terms.Councillors()), isAbsent)) < terms.Quorum() {
+			return false
+		}
+	}
+	return true
 }
 
 // onceNeeded ends a server's last fault if its epoch turns out to have a lost member. That may have been signed before the disk was lost, and certified since.
