@@ -79,7 +79,7 @@ func (t *trial) openBank() *bank {
 	for _, key := range accounts {
 		b.Opening = append(b.Opening, Change{Key: key, Value: fmt.Sprint(openingBalance), Rev: opened})
 	}
-	b.stop = t.together(paced(t.payments, b.pay), paced(t.payments/3, b.read), b.audit)
+	b.stop = t.together(paced(t.payments, b.payUnlessInLull), paced(t.payments/3, b.read), b.audit)
 	b.stopWatching = t.together(b.watcher(0, "http", bankPrefix), b.watcher(1, "etcd", bankPrefix), b.watcher(2, "http", accountPrefix+tag), b.glance)
 	return b
 }

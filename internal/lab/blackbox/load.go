@@ -28,6 +28,7 @@ var oddKeys = []string{prefix + strings.Repeat("x", 1024-len(prefix)), prefix + 
 type recorder struct {
 	began   time.Time
 	shardOf func(key string) int
+	inLull  atomic.Bool // the load sends nothing, and a bank hardly pays
 
 	mu    sync.Mutex
 	calls []*Call
@@ -207,6 +208,9 @@ func (r *recorder) load(ctx context.Context, gateways []*gateway, shards int, m 
 	var wg sync.WaitGroup
 	wg.Go(func() {
 		for due := time.Now(); sleep(running, time.Until(due)); due = due.Add(time.Second / time.Duration(m.rate)) {
+			if r.inLull.Load() {
+				continue
+			}
 			c, ifValue := r.next(rng, m)
 			g := rng.IntN(len(gateways))
 			if n := &underWay[g*shards+shardOf(c.Key, shards)]; n.Load() < limit {

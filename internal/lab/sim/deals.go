@@ -53,7 +53,7 @@ func (w *world) beginDeals() {
 	for i := range purses {
 		opening.Then = append(opening.Then, session.Action{Kind: reference.Put, Key: w.purse(i), Value: fmt.Append(nil, openingPurse)})
 	}
-	w.until(2*w.callEvery, func() bool {
+	w.untilButInLulls(2*w.callEvery, func() bool {
 		if len(w.dealings.known) == 0 && !slices.ContainsFunc(opening.copies, func(s *sending) bool { return s.err == nil }) {
 			w.send(opening)
 			return w.isCalm()

@@ -34,7 +34,7 @@ const busyKeys = 3 // of each shard
 
 func (w *world) beginLoad() {
 	w.until(300*time.Millisecond, w.auditCopies)
-	w.until(w.callEvery, func() bool {
+	w.untilButInLulls(w.callEvery, func() bool {
 		for range pick(w, 0, 0, 1, 1, 3) {
 			w.after(w.spread(w.callEvery, 6), w.callAtRandom)
 		}

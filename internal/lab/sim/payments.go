@@ -57,7 +57,7 @@ func (w *world) beginPayments() {
 		open.Then = append(open.Then, session.Action{Kind: reference.Put, Key: w.account(i), Value: fmt.Append(nil, openingBalance)})
 	}
 	isOpen := false
-	w.until(w.callEvery, func() bool {
+	w.untilButInLulls(w.callEvery, func() bool {
 		if !isOpen {
 			w.transact(open, func(_ *session.TxnResult, err error) { isOpen = isOpen || err == nil })
 			return w.isCalm()

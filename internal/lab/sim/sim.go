@@ -34,6 +34,7 @@ type Options struct {
 	Deals       bool      // has them make transactions of every width and manner, amid pauses, leaps of time and all amendments (deals.go, upheavals.go)
 	Upkeep      bool      // has the firms keep amending, and a client challenge old vouches (upkeep.go)
 	Keeping     bool      // has narrow links and changing terms, and judges what disks keep and free (keeping.go)
+	Lulls       bool      // has clients call only in bursts, so that faults and readers meet sleeping shards (lulls.go)
 }
 
 // A Result is what came of one seed.

@@ -93,3 +93,11 @@ func TestASeedRepeatsWhateverItTells(t *testing.T) {
 		}
 	}
 }
+
+func TestFaultsAndReadersMeetSleepingShards(t *testing.T) {
+	sim.RunMany(t.Context(), 1, 2, 3, runtime.GOMAXPROCS(0), sim.Options{Lulls: true, Readers: true}, func(r sim.Result) {
+		if r.Broken != nil {
+			t.Errorf("`ledgerwatch-lab sim --lulls --readers --seed %d` breaks %v", r.Seed, r.Broken)
+		}
+	})
+}
