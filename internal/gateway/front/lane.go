@@ -171,10 +171,13 @@ func (l *lane) serve(r *http.Request) (goesOn bool) {
 	return goesOn
 }
 
-// watch waits for the caller to hang up, or to send more.
+// watch waits for the caller to hang up, or to send more. One that has sent more already may now only be waiting for its answers.
 func (l *lane) watch() {
+	defer func() { l.watched <- struct{}{} }()
+	if len(l.unread) > 0 {
+		return
+	}
 	if err := l.fill(); err != nil && l.stopping.Err() == nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		l.hangUp()
 	}
-	l.watched <- struct{}{}
 }

@@ -84,3 +84,19 @@ func TestTheLaneNoticesACallerThatHangsUpAndKeepsOneThatWaits(t *testing.T) {
 	conn.Close()
 	eventually(t, "the call's context ends", func() bool { return call.ctx.Err() != nil })
 }
+
+func TestTheLaneAnswersARequestThatCameTogetherWithASlowOne(t *testing.T) {
+	t.Parallel()
+	f := start(t, nil)
+	conn := send(t, f.HTTPAddress(), "GET /hold HTTP/1.1\r\nHost: localhost\r\n\r\n"+strings.ReplaceAll(plainGet, "|", "\r\n"))
+	defer conn.Close()
+	call := <-f.heldOverHTTP
+	time.Sleep(300 * time.Millisecond) // so that the lane is watching
+	close(call.release)
+	in := bufio.NewReader(conn)
+	for _, which := range []string{"first", "second"} {
+		if got := answer(http.ReadResponse(in, nil)); !strings.HasPrefix(got, "200") {
+			t.Fatalf("the %s request got %s", which, got)
+		}
+	}
+}
