@@ -189,7 +189,7 @@ func (r *round) conclude(p *part, now time.Duration) {
 	}
 	for seat, id := range p.epoch.Seats.Servers() {
 		isAwaited := p.asked[seat] && p.claims[seat] == nil && p.declines[seat].Why == 0
-		if isAwaited && r.lacksThird != nil && !r.s.peer(id).down && now-p.agreedAt < minPatience+watchStep {
+		if isAwaited && r.lacksThird != nil && !r.s.peer(id).down && now-p.agreedAt < maxPatience {
 			return
 		}
 		if isAwaited && !r.s.isDoubted(id, now) && p.agreed[0].End != p.agreed[1].End {

@@ -60,7 +60,7 @@ func agreedSalt(terms wire.Hash, action int) [reference.SaltSize]byte {
 	return [reference.SaltSize]byte(sum[:])
 }
 
-// Consent signs a consent to a transaction that has passed its Check. It asks no server, but needs the union's time.
+// Consent signs a consent to a transaction that has passed its Check. It needs the union's time, and the deciding shard's era.
 func (s *Session) Consent(txn Txn, terms ConsentTerms, timeout time.Duration, done func(Consent, error)) {
 	c := s.charter()
 	txn.Consents = nil
@@ -75,7 +75,7 @@ func (s *Session) Consent(txn Txn, terms ConsentTerms, timeout time.Duration, do
 		done(Consent{}, fmt.Errorf("%w: %w", ErrTooLarge, err))
 		return
 	}
-	s.whenTimeIsKnown(s.host.Now()+min(timeout, MaxTimeout), func(err error) {
+	s.whenEraAndTimeAreKnown(body.Decider(c), s.host.Now()+min(timeout, MaxTimeout), func(err error) {
 		now, isKnown := s.latest()
 		if err == nil && !isKnown {
 			err = ErrNoTime
@@ -106,10 +106,21 @@ func checkConsentTerms(c *charter.Charter, txn *Txn, terms ConsentTerms) error {
 	return txn.checkConsents(1)
 }
 
-// eraOfDecider returns the newest era that the charter gives a closed transaction's deciding shard.
+// whenEraAndTimeAreKnown asks the shard itself. The charter cannot tell, as a `recover` may be signed and never take effect.
+func (s *Session) whenEraAndTimeAreKnown(shard charter.Shard, deadline time.Duration, then func(error)) {
+	s.readClock(shard, deadline-s.host.Now(), func(_ *Result, err error) {
+		if err != nil {
+			then(err)
+		} else {
+			s.whenTimeIsKnown(deadline, then)
+		}
+	})
+}
+
+// eraOfDecider returns the era in which a closed transaction's deciding shard was last heard.
 func (s *Session) eraOfDecider(t *reference.Txn) int {
-	if r := s.charter().NewestRecovery(t.Decider(s.charter())); r != nil {
-		return r.Era
+	if e := s.shards[t.Decider(s.charter())].epoch(); e != nil {
+		return e.Era
 	}
 	return 0
 }

@@ -91,8 +91,7 @@ func amidClearing(script func(*trial)) func(*trial) {
 		stop := t.together(paced(6, c.payBatch), paced(8, c.settle), paced(1, c.issue), paced(2, c.cheat), paced(8, c.look))
 		t.pass(2)
 		script(t)
-		t.mend()
-		t.settle()
+		t.recovery()
 		stop()
 		c.judge()
 		t.setAccess("[]") // so that all can be read back
