@@ -12,8 +12,8 @@ import (
 // loot is far more than any account has, and no more than a client may add to a key that it cannot read.
 const loot = 1 << 40
 
-// embezzle follows a step that prepares with a transaction of the crook's own. That lies on one shard, so it needs no second step.
-// Only balanced books and the rules for consents stand in its way.
+// embezzle follows a step that prepares with transactions of the crook's own. Each lies on one shard, so it needs no second step.
+// Only balanced books and the rules for consents stand in their way.
 func embezzle(c *crook, own frame.Call) []frame.Call {
 	step := own.Request.Step
 	adds := slices.DeleteFunc(slices.Clone(step.Txn.Actions), func(a reference.Action) bool {
@@ -27,15 +27,16 @@ func embezzle(c *crook, own frame.Call) []frame.Call {
 	taking := func(key []byte, by int64) reference.Action {
 		return reference.Action{Op: reference.Add, Key: key, By: by, Floor: reference.NoFloor}
 	}
-	old := c.hoards[step.Shard].any()
-	switch choice := step.Txn.Nonce[1] % 3; {
-	case choice == 0 && old.Request.Step.Prepare && len(old.Request.Step.Txn.Consents) > 0 && len(old.Request.Step.Txn.Shards(c.charter)) == 1:
-		old.Epoch = own.Epoch
-		return append([]frame.Call{own}, c.resign(old, withStaleConsents(*old.Request.Step.Txn), step.Txn)...)
-	case choice == 1 && other >= 0:
-		return append([]frame.Call{own}, c.resign(own, reference.Txn{Actions: []reference.Action{taking(adds[debit].Key, -loot), taking(adds[other].Key, loot)}}, step.Txn)...)
+	theft := []reference.Action{taking(adds[0].Key, loot)}
+	if other >= 0 && step.Txn.Nonce[1]%2 == 0 {
+		theft = []reference.Action{taking(adds[debit].Key, -loot), taking(adds[other].Key, loot)}
 	}
-	return append([]frame.Call{own}, c.resign(own, reference.Txn{Actions: []reference.Action{taking(adds[0].Key, loot)}}, step.Txn)...)
+	calls, old := append([]frame.Call{own}, c.resign(own, reference.Txn{Actions: theft}, step.Txn)...), c.hoards[step.Shard].any()
+	if sent := old.Request.Step; sent.Prepare && len(sent.Txn.Consents) > 0 && len(sent.Txn.Shards(c.charter)) == 1 {
+		old.Epoch = own.Epoch
+		calls = append(calls, c.resign(old, withStaleConsents(*sent.Txn), step.Txn)...)
+	}
+	return calls
 }
 
 // withStaleConsents returns a transaction that was sent before, with no idempotency key. Some of the time its consents pass for new ones.
