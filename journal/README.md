@@ -135,6 +135,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [balanced-books-and-consents.md](balanced-books-and-consents.md): how the shards keep a total, and how several firms sign one transaction.
 - [one-way-to-wait.md](one-way-to-wait.md): how transactions queue for locks and give way, and why the first rule thrashed.
 - [what-a-payment-costs.md](what-a-payment-costs.md): what tags, smaller steps and outcomes that wait gain, and why the cost is not halved.
+- [three-firms-sign-what-is-only-read.md](three-firms-sign-what-is-only-read.md): why a snapshot needs three claims, and what the check of books, consents and batches found.
 - [adds-wait-in-runs.md](adds-wait-in-runs.md): how an account takes payments while another's shard is stopped.
 - [rights-for-each-caller.md](rights-for-each-caller.md): where a gateway checks its policy, and why its access log drops no line.
 - [batches-of-payments.md](batches-of-payments.md): many payments in one transaction, each with its own outcome and receipt.

@@ -35,6 +35,9 @@ func verifyBooks(charterPath string, paths []string) report {
 		if all.Exports = append(all.Exports, found); found.Since != "" || found.Revision != all.Exports[0].Revision {
 			return noVerdict(fmt.Errorf("--books needs full exports of one revision: take %s again with --revision %d", path, all.Exports[0].Revision))
 		}
+		if found.Keys.Charter > c.Version() {
+			return noVerdict(fmt.Errorf("%s goes by amendment %d, and the charter has only %d: the books are checked against the charter's rules, so fetch the newest", path, found.Keys.Charter, c.Version()))
+		}
 		if audits == nil {
 			for _, book := range c.At(found.Keys.Charter).Books() {
 				audits = append(audits, audit{Book: book})

@@ -23,6 +23,8 @@ func TestAnAuditorChecksTheBooks(t *testing.T) {
 			{Prefix: "usd/", Balanced: true, Opening: "5", Read: everyone, Write: everyone},
 		}
 	}), labtest.Context(t)
+	must(0, os.WriteFile("outdated", u.Charter.File(), 0o600))
+	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "absence", Term: "20m"})
 	door := must(gateway.Open(gateway.Config{Charter: u.Charter, Key: chartertest.Key("c1"), Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0"}))
 	labtest.Background(t, door.Run)
 	g := &transfer.Gateway{URL: "http://" + door.HTTPAddress(), Transport: http.DefaultTransport, Patience: labtest.Patience, Parallel: 2}
@@ -39,18 +41,19 @@ func TestAnAuditorChecksTheBooks(t *testing.T) {
 	must(g.Export(ctx, transfer.ExportOptions{Path: "later", Prefix: []byte(charter.IssuedPrefix)}))
 	must(0, os.WriteFile("charter", u.Charter.File(), 0o600))
 	for _, c := range []struct {
-		files string
-		exit  int
-		says  string
+		charter, files string
+		exit           int
+		says           string
 	}{
-		{"eur issued", exitGenuine, "hold 1000000000000000001. They opened with 0, and 1000000000000000001 has been issued"},
-		{"all eur", exitInvalid, `NOT BALANCED, by -5: the accounts under "usd/"`},
-		{"eur", exitNoVerdict, "sums the issues"},
-		{"part issued", exitNoVerdict, "all the accounts"},
-		{"eur later", exitNoVerdict, "one revision"},
+		{"charter", "eur issued", exitGenuine, "hold 1000000000000000001. They opened with 0, and 1000000000000000001 has been issued"},
+		{"charter", "all eur", exitInvalid, `NOT BALANCED, by -5: the accounts under "usd/"`},
+		{"charter", "eur", exitNoVerdict, "sums the issues"},
+		{"charter", "part issued", exitNoVerdict, "all the accounts"},
+		{"charter", "eur later", exitNoVerdict, "one revision"},
+		{"outdated", "all", exitNoVerdict, "fetch the newest"},
 	} {
 		var said strings.Builder
-		if exit := run(strings.Fields("--charter charter --books "+c.files), &said, &said); exit != c.exit || !strings.Contains(said.String(), c.says) {
+		if exit := run(strings.Fields("--charter "+c.charter+" --books "+c.files), &said, &said); exit != c.exit || !strings.Contains(said.String(), c.says) {
 			t.Errorf("%s: exit %d, want %d and %q in:\n%s", c.files, exit, c.exit, c.says, &said)
 		}
 	}

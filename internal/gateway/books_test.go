@@ -6,6 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	etcd "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway"
@@ -70,4 +74,29 @@ func TestFirmsSettleTogetherInBalancedBooks(t *testing.T) {
 	}
 	f2.want(400, "POST", gateway.ConsentPath, `{"if": [{"key": "note", "value": "x"}], "then": [{"delete": "note"}]}`)
 	f1.want(400, "POST", gateway.TxnPath, fmt.Sprintf(netting, `"consents": ["yes"], `, 20, 30))
+}
+
+func TestNothingInEtcdsAPIChangesAnAccount(t *testing.T) {
+	t.Parallel()
+	everyone, ctx := []string{charter.Everyone}, t.Context()
+	_, g := serving(t, 2, func(d *charter.Draft) {
+		d.Rules = charter.FifthRules
+		d.Access = []charter.Rule{{Prefix: "acct/", Balanced: true, Issuers: everyone, Read: everyone, Write: everyone}}
+	})
+	d, e := door{t, g}, dial(t, g, nil)
+	must(e.Put(ctx, "acct/a", "0"))
+	must(e.Put(ctx, "acct/b", "0", etcd.WithPrevKV()))
+	d.want(200, "POST", gateway.TxnPath, `{"then": [{"add": "acct/a", "by": "7"}]}`)
+	lease, holds := must(e.Grant(ctx, 600)).ID, []etcd.Cmp{etcd.Compare(etcd.Value("acct/a"), "=", "7")}
+	for i, op := range []etcd.Op{
+		etcd.OpPut("acct/a", "8"), etcd.OpPut("acct/a", "0", etcd.WithPrevKV()), etcd.OpDelete("acct/a"), etcd.OpDelete("acct/", etcd.WithPrefix()),
+		etcd.OpDelete("issued:", etcd.WithPrefix()), etcd.OpTxn(holds, []etcd.Op{etcd.OpPut("acct/a", "8")}, nil),
+		etcd.OpTxn(holds, []etcd.Op{etcd.OpDelete("acct/", etcd.WithPrefix())}, nil), etcd.OpPut("acct/leased", "0", etcd.WithLease(lease)),
+	} {
+		if _, err := e.Do(ctx, op); status.Code(err) != codes.PermissionDenied {
+			t.Errorf("operation %d gets %v", i, err)
+		}
+	}
+	must(e.Revoke(ctx, lease))
+	d.wantBalances(map[string]string{"a": "7", "b": "0"})
 }

@@ -58,9 +58,11 @@ func (g *Gateway) permitRead(from *share.Conn, spans ...reference.Span) *Problem
 }
 
 func (g *Gateway) permitTxn(w http.ResponseWriter, txn *client.Txn) *Problem {
-	return g.permit(front.Account(w), func(c *rights.Caller) error {
-		return cmp.Or(c.Transact(txn), c.Issue(txn.Issues(g.client.Charter())))
-	})
+	return g.permit(front.Account(w), func(c *rights.Caller) error { return g.judgeTxn(c, txn) })
+}
+
+func (g *Gateway) judgeTxn(c *rights.Caller, txn *client.Txn) error {
+	return cmp.Or(c.Transact(txn), c.Issue(txn.Issues(g.client.Charter())))
 }
 
 // permitLoad asks for the right to read too, since an import hears which records differ.

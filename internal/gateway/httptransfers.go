@@ -46,7 +46,7 @@ type TransferResult struct {
 func (g *Gateway) serveTransfers(w http.ResponseWriter, r *http.Request) *Problem {
 	transfers, problem := readTransfers(w, r)
 	if problem == nil {
-		problem = g.permit(front.Account(w), func(c *rights.Caller) error { return judgeTransfers(c, transfers) })
+		problem = g.permit(front.Account(w), func(c *rights.Caller) error { return g.judgeTransfers(c, transfers) })
 	}
 	if problem != nil {
 		return problem
@@ -92,10 +92,10 @@ func readTransfers(w http.ResponseWriter, r *http.Request) ([]client.Transfer, *
 }
 
 // judgeTransfers judges each as the transaction that it would be alone.
-func judgeTransfers(c *rights.Caller, transfers []client.Transfer) (err error) {
+func (g *Gateway) judgeTransfers(c *rights.Caller, transfers []client.Transfer) (err error) {
 	for i := range transfers {
 		txn := batching.Alone(&transfers[i])
-		err = cmp.Or(err, c.Transact(&txn), c.Do(&client.Op{Kind: client.Get, Key: []byte(transfers[i].Record)}))
+		err = cmp.Or(err, g.judgeTxn(c, &txn), c.Do(&client.Op{Kind: client.Get, Key: []byte(transfers[i].Record)}))
 	}
 	return err
 }

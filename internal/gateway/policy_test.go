@@ -203,7 +203,8 @@ func TestOnlyACallerWithTheRightIssuesMoney(t *testing.T) {
 	})
 	door{t, g}.want(200, "POST", gateway.TxnPath, `{"then": [{"put": "acct/a", "value": "0"}, {"put": "acct/b", "value": "0"}]}`)
 	const issue, payment = ` {"then": [{"add": "acct/a", "by": "5"}]}`, ` {"then": [{"add": "acct/a", "by": "-5"}, {"add": "acct/b", "by": "5"}]}`
-	payer := newProgram(t, u, `"read": ["acct/"], "add": ["acct/"]`)
+	payer := newProgram(t, u, `"read": [""], "add": ["acct/", "outside"], "create": ["r"]`)
+	payer.want(403, `POST /v1/transfers {"transfers": [{"record": "r", "from": "outside", "to": "acct/a", "amount": "5"}]}`)
 	payer.want(403, "POST /v1/txn"+issue, "POST /v1/consent"+issue, "POST /v1/txn"+strings.Replace(issue, "then", "else", 1))
 	payer.want(200, "POST /v1/txn"+payment, "POST /v1/consent"+payment)
 	payer.grant(`"add": ["acct/", "issued:acct/"]`)
