@@ -66,8 +66,31 @@ The check from outside then showed payments of 5 to 8 s, a third of them refused
 The first guess was a convoy, and it was wrong: the busiest key changed hands every 70 ms, which is the least, until an allowance was spent. One shard then ranked the oldest transaction last.
 That one held the busiest key elsewhere, with a grace longer than its life, and each retry took the key back.
 
+## A wide transaction in a crowd
+
+On starved cores, all five `gateway-…` scenarios and five `mixed-…` broke row 63: payments took 8 s, and a transaction on every account was refused.
+It needs the last older rival on any of its keys to end, so it waits as long as the slowest of all. With quick rounds `gateway-mixes` held, as it did before this rule.
+
+Simulated: 170 callers on four shards for 14 s, 20 ms apart, with four hot accounts near their floor. One transaction on 48 keys begins at 10 s. Two seeds, or one.
+
+|Variant|Made|Refused|The wide one|
+|---|--:|--:|---|
+|As above|660, 561|0, 18|8.1 s, 9.5 s|
+|A client's latency leaves out waits for locks|706, 705|24, 8|refused, 8.7 s|
+|The same, and it polls its decider each 40 ms|815, 634|38, 10|refused, 9.2 s|
+|No allowance|664, 802|3, 5|9.2 s, 8.9 s|
+|Places are kept for three rounds|740, 873|0, 4|7.5 s, refused|
+|Adds go first within each half second|561, 591|21, 0|refused, 4.3 s|
+|A narrow waiter wants only the keys that it is kept out of|614|0|6.4 s|
+|The wide one's client claims 4 s of age|778, 545|0, 26|0.2 s, 8.5 s|
+|**Leaders count a wide one as 6 s older once it has waited half a second**|688|0|1.0 s|
+
+The last was tried from 17 actions, and holds from 32. A firm that has spent its allowance still counts as 6 s old at most, so a rogue gains only what retrying under one age gave it.
+`TestAWideTransactionPassesACrowd` takes 3.5 to 4.4 s without it. No variant made the crowd itself much quicker.
+
 ## What is left
 
+- Once a crowd's waits pass 6 s, most of its payments are refused until the load falls. Nothing sheds them early.
 - Contended writers of several shards make a fifth to a third fewer than before, since they hold some keys while they wait for others. Plain payments wait in the same queues, so their median is higher in such a crowd.
 - A rogue that keeps retrying many transactions under the same ages is believed for six seconds. No test plays one.
 - `blackbox -only 'mixed-firm-dies|mixed-races'` broke row 63 on three shared cores before the livelock was mended, as the first did before this rule.

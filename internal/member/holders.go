@@ -77,13 +77,23 @@ func (h *lockHolders) byRank(a, b *claim) int {
 }
 
 // rank believes a firm that has spent its allowance only as far as this shard has seen it wait, and only for so long.
+//
+// A wide transaction would wait for the slowest of all its keys' queues, which among many rivals outlasts its caller.
+// So once it has waited, it counts as much older.
 func (h *lockHolders) rank(c *claim) reference.Time {
+	isPreferred := c.txn != nil && len(c.txn.Actions) >= wideActions && c.txn.Seniority >= wideWait
 	if !h.hasSpent(c.firm) {
+		if isPreferred {
+			return c.since - min(c.since, reference.Time(longestBelieved))
+		}
 		return c.since
 	}
-	seen := max(c.arrived, c.tried-min(c.tried, reference.Time(longestBelieved)))
+	seen := c.tried - min(c.tried, reference.Time(longestBelieved))
+	if isPreferred && c.tried.Sub(c.arrived) >= wideWait/2 {
+		return seen
+	}
 	way := reference.Time(h.usualGrace()) // more than an honest first attempt takes to get here
-	return max(c.since+way, seen) - way
+	return max(c.since+way, seen, c.arrived) - way
 }
 
 func (h *lockHolders) hasSpent(firm charter.Firm) bool {

@@ -72,3 +72,28 @@ func TestACrowdOfRivalsIsAllServed(t *testing.T) {
 		}
 	})
 }
+
+// In turn it would wait for the longest queue of all.
+func TestAWideTransactionPassesACrowd(t *testing.T) {
+	play(t, sim.Setting{Shards: 4}, func(s *scene) {
+		var wide session.Txn
+		for i := range 48 {
+			wide.Then = append(wide.Then, session.Action{Kind: reference.Put, Key: fmt.Append(nil, "acct", i), Value: []byte("1000")})
+		}
+		s.mustCommit(wide)
+		s.SetLatency(25 * time.Millisecond)
+		chance, waiting := rand.New(rand.NewPCG(s.seed, 0)), 160
+		for i := range waiting {
+			s.Do(ids{alice, bob}[i%2], func(c *session.Session) {
+				c.StartTxn(drawFromCrowd(chance), 10*second, func(*session.TxnResult, error) { waiting-- })
+			})
+		}
+		s.Wait(second / 2)
+		began := s.Wall()
+		s.mustCommit(wide)
+		if took := s.Wall().Sub(began); took > 2500*time.Millisecond || waiting == 0 {
+			s.Errorf("it took %v, and passed %d rivals", took, waiting)
+		}
+		s.await("all have ended", 11*second, func() bool { return waiting == 0 })
+	})
+}
