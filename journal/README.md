@@ -89,7 +89,8 @@ But two signatures of three are not final, and the patches for that never conver
 - [reading-ahead.md](reading-ahead.md): data larger than memory, and how a server goes on while its disk reads.
 - [beyond-memory.md](beyond-memory.md): reading ahead, caches, and the space and time that storage takes. *Partly superseded.*
 - [what-grows-with-the-data.md](what-grows-with-the-data.md): descriptors, an idle server's garbage, the scrubber's pass, and an import's memory.
-- [a-shard-at-its-real-size.md](a-shard-at-its-real-size.md): two million records in one shard, where a refill's time goes, and the format that we would build next.
+- [a-shard-at-its-real-size.md](a-shard-at-its-real-size.md): two million records in one shard, where a refill's time goes, and a format that we did not build. *Partly superseded.*
+- [hints-and-annexes.md](hints-and-annexes.md): format 4, its figures beside format 3 and Pebble, and why its targets conflict.
 - [deleted-keys-and-earlier-versions.md](deleted-keys-and-earlier-versions.md): listings leap over deleted keys, and an export's pages bring their histories.
 - [what-has-expired.md](what-has-expired.md): the state says what has expired, and whose word counts where it cannot.
 

@@ -1,6 +1,6 @@
 # A shard at its real size, and the storage that it needs
 
-> **Current.** The measurements stand. The design below is not built, and refills are as slow as they were.
+> **Partly superseded** by [hints-and-annexes.md](hints-and-annexes.md): the measurements of format 3 stand, but another design was built.
 
 ## The problem
 
