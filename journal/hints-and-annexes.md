@@ -23,7 +23,7 @@ a record still enters the trie only with its version, and whatever a hint leads 
 
 ## Figures
 
-**The machine was overloaded with other work throughout,** with a load average of 100 to 400 on 32 cores. Counts of bytes and pages do not mind that, but times do. Each figure is of one run unless it says otherwise, and no value was wrong.
+**Except where it says otherwise, the machine was overloaded with other work,** with a load average of 100 to 400 on 32 cores. Counts of bytes and pages do not mind that, but times do. Each figure is of one run unless it says otherwise, and no value was wrong.
 
 ### One shard of two million, on four servers and four cores
 
@@ -43,6 +43,20 @@ Format 4 had been read for a minute before, and so had renewed its hints. Format
 
 63a61d31 had taken 250 s for that refill and 387 s for a drain, on five cores of a quieter machine. So it is three to six times as fast, and **the faster refill delays writes more,** where all servers share their cores and one device.
 `--refill-mib` trades the one for the other. Half of the 62 s is the shard's chain, which is still followed one want at a time.
+
+### In turns with 63a61d31, on a quiet machine
+
+This one had 32 cores to itself, but time only for 250,000 records. The rest is as above, with warm files. A refill counts from the process's start until it is home and whole.
+
+| | 63a61d31 | Format 4, at 32440b13 |
+|---|---|---|
+| Refill, s | 26.4, 23.9, 24.0 | 6.8, 8.2, 7.9 |
+| Writes' p99 in ms over two seconds: before, and the worst while it fetched | 4 to 11, and 13 to 17 | 6 to 14, and 14 to 15 |
+| The same, as it takes its seat again | 59, 54, 51 | Not caught, 44, 31 |
+| A follower's µs for an insert | 85, 75, 70 | 54, 52, 53 |
+| Bytes written for each inserted | 4.1 | 4.1 |
+
+So with cores to spare a refill is three times as fast, and the p99 stays within double until the seat changes. The inserts' cost includes other changes since 63a61d31. **At this size no fewer bytes are written.**
 
 ### What each part gains
 
