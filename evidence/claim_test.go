@@ -190,3 +190,40 @@ func TestAReplayThatStopsShortConvictsNobody(t *testing.T) {
 	p.Claim = *s.Claim(s.accused, s.line[3], asOf(second), second)
 	wantText(t, "INVALID: the replay does not reach", p)
 }
+
+func TestAClaimBeyondItsClockConvictsOnlyWithAVouchForAWriteThatItRulesOut(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 1, func(d *charter.Draft) { d.Rules = charter.FifthRules })
+	s, client := evidencetest.NewShard(c, 0), referencetest.NewClient(c, "c1", 0)
+	named := s.Run(reference.Point{}, hour, client.Put("k", "old", referencetest.Alone))
+	read := s.Run(named.Point, 0, client.Get("k"))
+	write := s.Run(read.Point, hour+hour/3600, client.Put("k", "new", referencetest.Alone))
+	last := s.Run(write.Point, 0, client.Get("k"))
+	accused, at := s.Members[0], uint64(s.Find(write.Point).Time)
+	accuse := func(through uint64, from *reference.Outcome, by int, to *reference.Outcome) (*evidence.FalseClaim, error) {
+		claim := s.Claim(accused, named, reference.Query{Spans: reference.Spans{reference.Only([]byte("k"))}, Through: through}, named.Changes[0])
+		p, err := proving.NewBrokenWatermark(s.Checker, claim, evidence.Line{Key: []byte("k"), Revision: through}, from.Point.Index, s.Members[by].Sign(s.Vouch(to)), s)
+		if err == nil {
+			_, err = p.Convict(s.Checker)
+		}
+		return p, err
+	}
+	p, err := accuse(at+1, write, 0, last)
+	if err != nil {
+		t.Fatal("the liar goes free:", err)
+	}
+	for name, since := range map[string]*epoch.SignedVouch{"no vouch": nil, "a vouch from before the write": accused.Sign(s.Vouch(read))} {
+		p.Since = since
+		if _, err := p.Convict(s.Checker); err == nil {
+			t.Error("it is convicted with", name)
+		}
+	}
+	if _, err := accuse(at, write, 0, last); err == nil {
+		t.Error("a write that the claim allows convicts")
+	}
+	if _, err := accuse(at+1, write, 1, last); err == nil {
+		t.Error("another's vouch convicts")
+	}
+	if _, err := accuse(at+1, read, 0, read); err == nil {
+		t.Error("a read convicts")
+	}
+}

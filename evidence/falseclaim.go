@@ -22,6 +22,8 @@ const maxChain = 1 << 14
 //
 // From rules 5 on a claim may go beyond its ledger's clock, on the strength of a watermark. Its process has then promised that it has
 // no later write below that revision, and will take none. So it is also false if the process has vouched for a ledger with one.
+// The entries between the claim's point and that write are left out, as a liar could name a ledger that any number of reads follow.
+// An honest process has only one ledger in an epoch, and keeps its watermark below every write that it has vouched for beyond its newest receipt.
 //
 // Attack: the members of some epoch collude on a false state root, whose old versions do not hang together. An honest server
 // fills from it, and answers from its indexes of them. Defence: it first holds those against the keys' chains. Programs that
@@ -35,7 +37,7 @@ type FalseClaim struct {
 	Disputed Line
 	// Since names an earlier root than the claim does, or else the ledger with such a write. It may be nil.
 	Since    *epoch.SignedVouch
-	Entries  []*reference.Entry // from the claim's checkpoint to its point, or on to that of Since
+	Entries  []*reference.Entry // from the claim's checkpoint to its point; then perhaps from such a write to the point of Since
 	Nodes    [][]byte
 	Versions [][]byte // of the key, from its newest back
 	// Pending is a transaction that is unfinished at the claim's point, and may yet write what the claim speaks of. It may be nil.
@@ -83,15 +85,9 @@ func (p *FalseClaim) Convict(c *charter.Checker) (*Guilt, error) {
 }
 
 func (p *FalseClaim) checkSigned(c *charter.Checker) error {
-	m, end := &p.Claim, p.Claim.Point
-	if len(p.later()) > 0 && p.Since != nil {
-		end = p.Since.Point
-	}
-	for _, e := range slices.Backward(p.Entries) {
-		if e.Point() != end {
-			return errors.New("the entries do not lead to the ledger that the claim names")
-		}
-		end = e.Before()
+	m, later := &p.Claim, p.later()
+	if !leadTo(p.Entries[:len(p.Entries)-len(later)], m.Point) || len(later) > 0 && (p.Since == nil || !leadTo(later, p.Since.Point)) {
+		return errors.New("the entries do not lead to the ledger that the claim names")
 	}
 	if !m.speaksOf(p.Disputed, m.position(p.Disputed)) || p.Disputed.Hash != (wire.Hash{}) {
 		return errors.New("the claim says nothing of that key and revision")
@@ -103,6 +99,16 @@ func (p *FalseClaim) checkSigned(c *charter.Checker) error {
 		return errors.New("the earlier root is not one that this process has signed in this shard and epoch")
 	}
 	return p.Since.Check(c)
+}
+
+func leadTo(entries []*reference.Entry, end reference.Point) bool {
+	for _, e := range slices.Backward(entries) {
+		if e.Point() != end {
+			return false
+		}
+		end = e.Before()
+	}
+	return true
 }
 
 // later returns the entries beyond the claim's point.

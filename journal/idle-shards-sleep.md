@@ -40,7 +40,8 @@ Now a client takes no direct answer whose revision is 2.5 s old. So a shard that
 
 Watermarks are given only when a reader of 16 shards or more, or a quiet watcher, waits. They take two syncs in a row, so a reader of a few shards still gets an entry, as does any shard with a lock, and any reader's second try.
 
-A claim beyond its ledger's clock used to be a proof by itself. Now the proof needs the liar's own vouch for the write that it hid, within the bounds on evidence.
+A claim beyond its ledger's clock used to be a proof by itself. Now the proof needs the liar's own vouch for the write that it hid.
+At first it also had every entry between, so a liar went free by naming a ledger that some thousands of reads followed. Those are now left out.
 
 ## Figures
 

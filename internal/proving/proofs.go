@@ -51,19 +51,24 @@ type Past interface {
 // NewFalseClaim builds the proof that a claim is wrong about a line. It fails if that does not seem so.
 func NewFalseClaim(c *charter.Checker, claim *evidence.Claim, disputed evidence.Line, since *epoch.SignedVouch, past Past) (*evidence.FalseClaim, error) {
 	p := &evidence.FalseClaim{Claim: *claim, Disputed: evidence.Line{Key: disputed.Key, Revision: disputed.Revision}, Since: since}
-	return p, tryClaim(c, p, claim.Point, past)
+	return p, tryClaim(c, p, nil, past)
 }
 
-// NewBrokenWatermark builds the proof that a claim has ruled out a write which is in a later ledger of its process.
-func NewBrokenWatermark(c *charter.Checker, claim *evidence.Claim, disputed evidence.Line, later *epoch.SignedVouch, past Past) (*evidence.FalseClaim, error) {
+// NewBrokenWatermark builds the proof that a claim has ruled out a write which is at some index of a later ledger of its process.
+func NewBrokenWatermark(c *charter.Checker, claim *evidence.Claim, disputed evidence.Line, write uint64, later *epoch.SignedVouch, past Past) (*evidence.FalseClaim, error) {
+	entries, err := Stretch(past, write-1, later.Point)
+	if err != nil {
+		return nil, err
+	}
 	p := &evidence.FalseClaim{Claim: *claim, Disputed: evidence.Line{Key: disputed.Key, Revision: disputed.Revision}, Since: later}
-	return p, tryClaim(c, p, later.Point, past)
+	return p, tryClaim(c, p, entries, past)
 }
 
-func tryClaim(c *charter.Checker, p *evidence.FalseClaim, end reference.Point, past Past) (err error) {
-	if p.Entries, err = Stretch(past, p.Claim.Checkpoint.Index, end); err != nil {
+func tryClaim(c *charter.Checker, p *evidence.FalseClaim, later []*reference.Entry, past Past) (err error) {
+	if p.Entries, err = Stretch(past, p.Claim.Checkpoint.Index, p.Claim.Point); err != nil {
 		return err
 	}
+	p.Entries = append(p.Entries, later...)
 	state := func(at reference.Checkpoint) *trie.Recorder {
 		if nodes := past.Nodes(at); nodes != nil || at.Root == trie.Empty {
 			return trie.NewRecorder(nodes)

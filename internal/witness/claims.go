@@ -30,8 +30,8 @@ func (w *Witness) Disputed(from charter.ID, f *frame.Dispute) {
 		w.prepare(loop.ForFirm(w.cfg.Checker.Charter().Member(from).Firm), c, claim.Checkpoint.Index, claim.Point, func(l past) {
 			p, err := proving.NewFalseClaim(w.cfg.Checker, claim, f.Line, w.earliestRoot(c, claim), l)
 			if err != nil {
-				if later := w.vouchForRuledOut(c, claim, l); later != nil {
-					p, err = proving.NewBrokenWatermark(w.cfg.Checker, claim, f.Line, later, l)
+				if write, later := w.vouchForRuledOut(c, claim, l); later != nil {
+					p, err = proving.NewBrokenWatermark(w.cfg.Checker, claim, f.Line, write, later, l)
 				}
 			}
 			switch {
@@ -44,13 +44,13 @@ func (w *Witness) Disputed(from charter.ID, f *frame.Dispute) {
 	}})
 }
 
-// vouchForRuledOut returns the nearest vouch of a claim's process for the first write beyond the claim's ledger, if that is dated below its revision.
-func (w *Witness) vouchForRuledOut(c *store.Copy, claim *evidence.Claim, l past) *epoch.SignedVouch {
-	for index := claim.Point.Index + 1; index <= min(c.Head().Index, claim.Checkpoint.Index+evidence.MaxEntries); index++ {
+// vouchForRuledOut returns the first write beyond a claim's ledger, if that is dated below its revision, and the nearest vouch of its process for that.
+func (w *Witness) vouchForRuledOut(c *store.Copy, claim *evidence.Claim, l past) (uint64, *epoch.SignedVouch) {
+	for index := claim.Point.Index + 1; index <= c.Head().Index; index++ {
 		point, _ := c.PointAt(index)
 		e := l.Find(point)
 		if e == nil || uint64(e.Time) >= claim.Query.Through {
-			return nil
+			break
 		}
 		if !e.HasWrites() {
 			continue
@@ -58,12 +58,12 @@ func (w *Witness) vouchForRuledOut(c *store.Copy, claim *evidence.Claim, l past)
 		at := &epoch.SignedVouch{Vouch: epoch.Vouch{Shard: claim.Shard, Epoch: claim.Epoch, Point: point}, By: claim.By}
 		for _, v := range w.othersBy(c, w.recordOf(&at.Vouch, claim.By), at) {
 			if v.Point.Index >= index && c.Has(v.Point) {
-				return v
+				return index, v
 			}
 		}
-		return nil
+		break
 	}
-	return nil
+	return 0, nil
 }
 
 // examineClaim holds the head of a claim whose ledger or state root is not here against its process's vouches, for as long as

@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
@@ -205,5 +206,27 @@ func TestAGetFromASleepingShardGivesARecentRevision(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+// The liar names a ledger that is followed by more entries with no write than a proof can hold.
+func TestAClaimThatHidesAWriteBehindManyReadsIsProven(t *testing.T) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		s.Order(rogue.ClaimOldLedger)
+		for range 12 {
+			s.expectListing(0, "k=old")
+		}
+		s.Wait(second)
+		read := get("k")
+		read.Ordered = true
+		for range evidence.MaxEntries {
+			s.must(bob, read)
+		}
+		s.put(alice, "later", "new")
+		for range 12 {
+			s.expectListing(0, "k=old later=new")
+		}
+		s.await("the lie is proven", 60*second, func() bool { return s.Node(b).Docket().IsExposed(a) })
+		s.expectTrusted(b, c, x)
 	})
 }

@@ -70,6 +70,20 @@ func (w *world) holdClaimAgainst(head, v *epoch.SignedVouch) {
 	}
 }
 
+// accuseWatermark holds a claim that goes beyond its ledger's clock against all the later writes that its process has vouched for.
+func (w *world) accuseWatermark(m *evidence.Claim) {
+	w.result.Counts["claims on watermarks"]++
+	longest, entries := w.words[tenure{m.By.Seal.Process, m.Shard, m.Epoch}].longest, w.ledgers[m.Shard].entries
+	if longest == nil {
+		return
+	}
+	for e := entries[longest.Point]; e != nil && e.Index > m.Point.Index; e = entries[e.Before()] {
+		if e.HasWrites() && uint64(e.Time) < m.Query.Through {
+			w.breach(blameless, "shard %d: server %d claims through %d, and vouches for entry %d, which writes at %d", m.Shard, m.By.Seal.Server, m.Query.Through, e.Index, e.Time)
+		}
+	}
+}
+
 func headOf(v *epoch.SignedVouch) chain.Head { return v.By.Head(v.Vouch.Append(nil)) }
 
 // compareResults demands that all honest servers give one entry the same results. Otherwise a replay would convict one.

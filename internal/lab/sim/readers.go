@@ -193,7 +193,8 @@ func (w *world) overhearClaims(p *process, f *frame.Claims) {
 // versions are all that a shard's final ledger leaves, in its order.
 type versions struct {
 	*ledger
-	changes []reference.Change
+	changes  []reference.Change
+	outcomes map[reference.Point]*reference.Outcome
 }
 
 func (w *world) checkReaders() {
@@ -203,7 +204,7 @@ func (w *world) checkReaders() {
 	shards := make([]versions, len(w.ledgers))
 	for i, l := range w.ledgers {
 		outcomes := l.replay(func(place, history.Operation, wire.Hash, bool) {})
-		shards[i].ledger = l
+		shards[i].ledger, shards[i].outcomes = l, outcomes
 		for _, p := range l.line {
 			if o := outcomes[p]; o != nil {
 				shards[i].changes = append(shards[i].changes, o.Changes...)
@@ -211,6 +212,9 @@ func (w *world) checkReaders() {
 		}
 	}
 	for _, m := range w.readers.claims {
+		if o := shards[m.Shard].outcomes[m.Point]; o != nil && uint64(o.Clock) < m.Query.Through {
+			w.accuseWatermark(m)
+		}
 		truth, isKnown := picked(m.Query, m.Start, m.End, shards[m.Shard])
 		if isKnown && !slices.EqualFunc(truth, m.Lines, func(c reference.Change, l evidence.Line) bool { return c.Record.History == l.Hash }) {
 			w.breach(blameless, "shard %d: server %d claims %d versions for %+v, and there are %d", m.Shard, m.By.Seal.Server, len(m.Lines), describeQuery(m.Query), len(truth))

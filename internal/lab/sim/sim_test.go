@@ -95,9 +95,12 @@ func TestASeedRepeatsWhateverItTells(t *testing.T) {
 }
 
 func TestFaultsAndReadersMeetSleepingShards(t *testing.T) {
-	sim.RunMany(t.Context(), 1, 2, 3, runtime.GOMAXPROCS(0), sim.Options{Lulls: true, Readers: true}, func(r sim.Result) {
+	survey := sim.RunMany(t.Context(), 1, 2, 3, runtime.GOMAXPROCS(0), sim.Options{Lulls: true, Readers: true}, func(r sim.Result) {
 		if r.Broken != nil {
 			t.Errorf("`ledgerwatch-lab sim --lulls --readers --seed %d` breaks %v", r.Seed, r.Broken)
 		}
 	})
+	if survey.Counts["claims on watermarks"] == 0 {
+		t.Error("no claim of these seeds rests on a watermark")
+	}
 }
