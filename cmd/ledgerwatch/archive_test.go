@@ -73,31 +73,45 @@ func TestArchivesAnswerWithNoUnion(t *testing.T) {
 
 func TestRevertShowsItsChangesFirstAndUndoesNoLaterWrite(t *testing.T) {
 	sh := gatewayShell(t)
-	for _, line := range []string{"put p/same 1", "put p/changed 1", "put p/deleted 1", "put p/raced 1", "put p/empty --allow-empty", "put q 1"} {
+	for _, line := range []string{"put p/same 1", "put p/changed 1", "put p/deleted 1", "put p/raced 1", "put p/gone 1", "put p/empty --allow-empty", "put q 1"} {
 		sh.ok("%s", line)
 	}
 	then := decode[gateway.Snapshot](sh, sh.ok("snapshot --json")).Revision
 	sh.ok("export --out signed")
 	sh.ok("export --out narrow --prefix p/c --format jsonl")
-	for _, line := range []string{"put p/same 1", "put p/changed 2", "delete p/deleted", "put p/raced 2", "put p/new 2", "delete p/empty", "put q 2"} {
+	for _, line := range []string{"put p/same 1", "put p/changed 2", "delete p/deleted", "put p/raced 2", "put p/new 2", "delete p/empty", "delete p/gone", "put q 2"} {
 		sh.ok("%s", line)
 	}
 	before := sh.ok("list --values")
 	plan := decode[transfer.Reversal](sh, sh.ok("revert --prefix p/ --revision %d --json", then))
-	if len(plan.Changes) != 5 || plan.Same != 1 || sh.ok("list --values") != before {
+	if len(plan.Changes) != 6 || plan.Same != 1 || sh.ok("list --values") != before {
 		t.Fatalf("the plan is %+v", plan)
 	}
 	sh.want(exitError, "revert --prefix p/ --export narrow --apply", "only the keys that begin with")
 	sh.want(exitUsage, "revert --prefix p/", "revision")
 
 	sh.ok("put p/raced 3")
+	sh.ok("put p/gone 3")
+	sh.ok("delete p/gone")
 	for range 2 {
 		exit, said, _ := sh.try(fmt.Sprintf("revert --prefix p/ --export signed --as-of %d --apply", plan.AsOf))
-		if exit != exitConflict || !strings.Contains(said, "LEFT ALONE: p/raced") || !strings.Contains(said, "Set 4 keys back, and left 1 alone") {
+		if exit != exitConflict || !strings.Contains(said, "LEFT ALONE: p/raced") || !strings.Contains(said, "Set 4 keys back, and left 2 alone") {
 			t.Errorf("it ends with %d, and says %s", exit, said)
 		}
 	}
 	if got := strings.Fields(sh.ok("list --values")); strings.Join(got, " ") != `p/changed 1 p/deleted 1 p/empty "" p/raced 3 p/same 1 q 2` {
 		t.Errorf("the records are %q", got)
 	}
+}
+
+func TestRevertLeavesLeasesAloneAndNoOtherKeyWithTheirPrefix(t *testing.T) {
+	sh := gatewayShell(t)
+	then := decode[gateway.Snapshot](sh, sh.ok("snapshot --json")).Revision
+	sh.ok("put ledgerwatch:leases/f1/{leases.0}term/0000000000000001 600")
+	sh.ok("put ledgerwatch:leases/contract-7 signed")
+	sh.want(0, fmt.Sprintf("revert --prefix l --revision %d --apply", then), "Set 1 keys back, and left 0 alone")
+	sh.want(0, "get ledgerwatch:leases/f1/{leases.0}term/0000000000000001", "600")
+
+	sh.write("wanted", []byte(`{"key": "ledgerwatch:leases/never-written", "value": "x"}`))
+	sh.want(0, "revert --prefix l --export wanted --apply", "Set 1 keys back, and left 0 alone")
 }

@@ -4,16 +4,20 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/internal/gateway/lease"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -129,7 +133,7 @@ func (p *planner) readExport(in *bufio.Reader) (err error) {
 			newest = max(newest, l.Past.Versions[0].Revision)
 		}
 		switch key := l.key(); {
-		case !l.hasValue() && !l.Deleted || !bytes.HasPrefix(key, p.Prefix) || export.IsReserved(key) || bytes.HasPrefix(key, []byte(charter.LeasesPrefix)):
+		case !l.hasValue() && !l.Deleted || !bytes.HasPrefix(key, p.Prefix) || export.IsReserved(key):
 		case p.isWanted[string(key)] || isDeleted[string(key)]:
 			return fmt.Errorf("the file has %q twice", key)
 		case l.Deleted:
@@ -182,7 +186,11 @@ func (p *planner) want(key, value []byte) {
 	p.add(Change{Record: now.Record, Op: "put", To: gateway.SpellValue(value)})
 }
 
+// add leaves out the records of leases. To delete one would end its lease early, and leave its keys for ever.
 func (p *planner) add(c Change) {
+	if lease.IsRecord(p.charter(), c.Key()) {
+		return
+	}
 	may := func(right charter.Right) bool { return p.charter().May(p.client, right, c.Key()) }
 	switch isAbsent := c.Revision == 0; {
 	case !may(charter.Read) || !may(charter.Write) && !(isAbsent && may(charter.Create)):
@@ -224,10 +232,35 @@ func (g *Gateway) write(ctx context.Context, c *Change, asOf uint64) error {
 		method = http.MethodDelete
 	}
 	if c.Revision == 0 {
-		header.Set("If-None-Match", "*")
+		deleted, err := g.revisionAt(ctx, c.Key(), asOf)
+		if err != nil {
+			return err
+		}
+		header.Set("If-Match", front.ETag(reference.StillAbsent+deleted)) // plain absence would undo a later delete
 	} else {
 		header.Set("If-Match", front.ETag(c.Revision))
 	}
 	_, err := g.tryWith(ctx, method, gateway.KeyURL(gateway.KeyPath, string(c.Key()), nil), header, c.To.Bytes())
 	return err
+}
+
+// revisionAt returns that of a key's newest version at a revision, or 0 if it had none.
+func (g *Gateway) revisionAt(ctx context.Context, key []byte, asOf uint64) (uint64, error) {
+	for query := (url.Values{"format": {"json"}, "limit": {"16"}}); ; {
+		var page gateway.Page
+		body, err := g.try(ctx, gateway.KeyURL(gateway.HistoryPath, string(key), query), nil)
+		if err != nil {
+			return 0, err
+		} else if err := json.Unmarshal(body, &page); err != nil {
+			return 0, fmt.Errorf("the gateway's history: %w", err)
+		}
+		for _, v := range page.Writes {
+			if v.Revision <= asOf {
+				return v.Revision, nil
+			}
+		}
+		if query.Set("from", page.Next); page.Next == "" {
+			return 0, nil
+		}
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -67,8 +68,8 @@ type Book struct {
 
 // NewBook returns the leases of a client's firm. They end only while [Book.Expire] runs at some gateway of that firm.
 func NewBook(c *client.Client, self *charter.Member) *Book {
-	prefix := c.Charter().LeasesOf(self.Firm)
-	tagged := fmt.Sprintf("%s{leases.%d}", prefix, self.Firm)
+	tagged := c.Charter().LeasesOf(self.Firm)
+	prefix, _, _ := strings.Cut(tagged, "{")
 	return &Book{
 		client: c, self: self, prefix: prefix, terms: tagged + "term/", keys: tagged + "keys/",
 		wake: make(chan struct{}, 1), endings: make(chan struct{}, mostEndings), timer: tuning.StartTimer(),
@@ -77,8 +78,7 @@ func NewBook(c *client.Client, self *charter.Member) *Book {
 
 // IsRecord reports whether a key belongs to some firm's leases. An account of balanced books never does.
 func IsRecord(c *charter.Charter, key []byte) bool {
-	const prefix = charter.LeasesPrefix
-	return len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix && !c.IsInBooks(key)
+	return charter.IsLeaseKey(key) && !c.IsInBooks(key)
 }
 
 func keyOf(prefix string, id ID) []byte { return fmt.Appendf(nil, "%s%016x", prefix, uint64(id)) }
