@@ -99,7 +99,7 @@ func (r *rpc) transactInSteps(q *pb.TxnRequest, reply func(*pb.TxnResponse) prot
 	return r.inSteps(func(ctx context.Context) (proto.Message, error) {
 		var p *plan
 		err := lease.Retry(ctx, func() (bool, error) {
-			p = &plan{rpc: r, leased: map[lease.ID][][]byte{}}
+			p = &plan{rpc: r, leased: map[lease.ID][][]byte{}, missed: map[string]int{}}
 			return p.attempt(ctx, q)
 		})
 		if err != nil {
@@ -128,6 +128,7 @@ type plan struct {
 
 	revision uint64 // of the commit, and until then of any listing
 	effects  []client.Effect
+	missed   map[string]int // keys that came between a range's listing and the commit, each with the request that has deleted it since, or -1
 }
 
 // attempt reports whether the branch that it picked has been committed.
@@ -276,33 +277,51 @@ func (p *plan) addDelete(q *pb.DeleteRangeRequest) error {
 	return nil
 }
 
-// respond answers each request of the committed branch.
+// respond finishes the committed branch's deletes of ranges, and then answers its other requests.
 func (p *plan) respond() (*pb.TxnResponse, error) {
-	response := &pb.TxnResponse{Succeeded: p.succeeded}
+	response := &pb.TxnResponse{Succeeded: p.succeeded, Responses: make([]*pb.ResponseOp, len(p.branch))}
 	for i, op := range p.branch {
-		actions, effects := p.txn.Then[p.starts[i]:p.starts[i+1]], p.effects[p.starts[i]:p.starts[i+1]]
-		answer, err := new(pb.ResponseOp), error(nil)
-		switch {
-		case isListed(op.GetRequestRange()):
-			got := new(pb.ResponseOp_ResponseRange)
-			got.ResponseRange, err = p.listAtCommit(i)
-			answer.Response = got
-		case len(op.GetRequestDeleteRange().GetRangeEnd()) > 0:
+		if q := op.GetRequestDeleteRange(); len(q.GetRangeEnd()) > 0 {
 			deleted := &pb.DeleteRangeResponse{Header: p.header(p.revision)}
-			countDeleted(deleted, actions, effects)
-			err = p.deleteMissed(op.GetRequestDeleteRange(), deleted)
-			answer.Response = &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: deleted}
-		case showsPrevious(op):
-			answer = p.responseOp(op, p.revision, effects[0], effects[1])
-		default:
-			answer = p.responseOp(op, p.revision, client.Effect{}, effects[0])
+			countDeleted(deleted, p.txn.Then[p.starts[i]:p.starts[i+1]], p.effects[p.starts[i]:p.starts[i+1]])
+			if err := p.deleteMissed(i, deleted); err != nil {
+				return nil, err
+			}
+			response.Responses[i] = &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: deleted}}
 		}
-		if response.Responses = append(response.Responses, answer); err != nil {
-			return nil, err
+	}
+	for i, op := range p.branch {
+		effects := p.effects[p.starts[i]:p.starts[i+1]]
+		switch get := op.GetRequestRange(); {
+		case response.Responses[i] != nil:
+		case isListed(get):
+			got, err := p.listAtCommit(i)
+			if err != nil {
+				return nil, err
+			}
+			response.Responses[i] = &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: got}}
+		case get != nil && p.absentFor(i)[string(get.Key)]:
+			response.Responses[i] = p.responseOp(op, p.revision, client.Effect{}, client.Effect{})
+		case showsPrevious(op):
+			response.Responses[i] = p.responseOp(op, p.revision, effects[0], effects[1])
+		default:
+			response.Responses[i] = p.responseOp(op, p.revision, client.Effect{}, effects[0])
 		}
 	}
 	response.Header = p.header(p.revision)
 	return response, nil
+}
+
+// absentFor returns the missed keys that a get must not show: those that an earlier request has deleted, and those that came after the Txn.
+// Otherwise two programs that each get a range and delete it could both take one key.
+func (p *plan) absentFor(number int) map[string]bool {
+	absent := map[string]bool{}
+	for key, deletedBy := range p.missed {
+		if deletedBy < number {
+			absent[key] = true
+		}
+	}
+	return absent
 }
 
 // listAtCommit reads a range as a request of the branch would have found it. No other write has the commit's revision.
@@ -315,7 +334,7 @@ func (p *plan) listAtCommit(number int) (*pb.RangeResponse, error) {
 	if q.Revision = int64(p.revision); p.txn.Writes() && writesIn(p.branch[number+1:], spanOf(q.Key, q.RangeEnd)) {
 		q.Revision--
 	}
-	got, problem := p.gather(q)
+	got, problem := p.gatherBut(q, p.absentFor(number))
 	if problem != nil {
 		return nil, problem
 	}
@@ -337,7 +356,8 @@ func countDeleted(response *pb.DeleteRangeResponse, actions []client.Action, eff
 }
 
 // deleteMissed deletes the keys that were created between a range's listing and the commit. One that has been written since stays, as that write follows the delete.
-func (p *plan) deleteMissed(q *pb.DeleteRangeRequest, response *pb.DeleteRangeResponse) error {
+func (p *plan) deleteMissed(number int, response *pb.DeleteRangeResponse) error {
+	q := p.branch[number].GetRequestDeleteRange()
 	if len(p.txn.If)+len(p.txn.Then) == 0 { // nothing was committed, so the Txn happened at the listing
 		return nil
 	}
@@ -346,13 +366,17 @@ func (p *plan) deleteMissed(q *pb.DeleteRangeRequest, response *pb.DeleteRangeRe
 		return problem
 	}
 	for _, kv := range missed.Kvs {
+		if _, isSettled := p.missed[string(kv.Key)]; isSettled { // by an earlier range
+			continue
+		}
 		late := plan{txn: client.Txn{If: []client.Compare{lease.Unchanged(kv.Key, uint64(kv.ModRevision))}}}
 		late.add(client.Action{Kind: client.Delete, Key: kv.Key}, q.PrevKv)
 		result, err := callersWriter{&p.call}.Commit(late.txn)
 		if err != nil {
 			return Unknown.Because("outcome unknown: %q was created while its range was being deleted, and may be left (%v)", kv.Key, err)
 		}
-		if result.Branch == client.Then {
+		if p.missed[string(kv.Key)] = -1; result.Branch == client.Then {
+			p.missed[string(kv.Key)] = number
 			countDeleted(response, late.txn.Then, result.Effects)
 			response.Header = p.header(result.Revision)
 		}
