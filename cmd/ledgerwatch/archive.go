@@ -147,6 +147,9 @@ func describeArchives(r *archive.Report) string {
 		if s.Late > 0 {
 			notes = append(notes, fmt.Sprintf("%d shards begin at a checkpoint", s.Late))
 		}
+		if s.StoodIn > 0 {
+			notes = append(notes, fmt.Sprintf("%d shards only while it stood in", s.StoodIn))
+		}
 		if s.Trailing > 0 {
 			notes = append(notes, fmt.Sprintf("others have the last seconds of %d shards", s.Trailing))
 		}

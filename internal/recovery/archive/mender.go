@@ -29,6 +29,8 @@ type job struct {
 	from   reference.Point
 	until  uint64 // 0 for an image
 	isVoid atomic.Bool
+	// isBeforeUpgrade says that its image passes over versions of earlier rules, which are no gap, as no archive can have them.
+	isBeforeUpgrade bool
 
 	// These are the writer's.
 	tail    *tail
@@ -100,11 +102,16 @@ func (m *mender) work() error {
 	if !m.isMending() {
 		return m.image(m.from, m.from.Index)
 	}
-	if !m.copy.Has(m.from) {
+	// Of a ledger that began under earlier rules only the entries before the first write could be had, and then would come a gap.
+	if !m.copy.Has(m.from) || m.from.Index == 0 && m.writer.cfg.Checker.Charter().At(0).AwaitsUpgrade() {
 		return m.image(reference.Point{}, 0)
 	}
-	if at, ok := m.copy.StoredCheckpoint(m.from.Index); ok && m.replay(at, m.from) == nil {
-		return nil
+	if at, ok := m.copy.StoredCheckpoint(m.from.Index); ok {
+		err := m.replay(at, m.from)
+		if err == nil {
+			return nil
+		}
+		m.isBeforeUpgrade = errors.Is(err, errEarlierRules)
 	}
 	return m.image(reference.Point{}, m.from.Index)
 }

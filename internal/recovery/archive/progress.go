@@ -62,7 +62,7 @@ func (g *progress) takeMended(j *job, p *parcel, now time.Time) {
 	if !j.isMending() || g.whole != j.reached {
 		return
 	}
-	if p.kind == kindImage && g.whole.Index > 0 && g.whole.Index < p.to.Index {
+	if p.kind == kindImage && !j.isBeforeUpgrade && g.whole.Index > 0 && g.whole.Index < p.to.Index {
 		g.gaps++
 	}
 	g.whole, j.reached = p.end(), p.end()

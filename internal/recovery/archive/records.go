@@ -45,7 +45,7 @@ func (a *Archives) Records(shard charter.Shard, prefix []byte, revision uint64) 
 			} else if at, ok = a.openImage(m, g.takePiece); !ok {
 				continue
 			}
-			g.settled = a.shards[shard].settled[spot{m.parts[0].era, at.Index}]
+			g.settled = a.shards[shard].settledBy(spot{m.parts[0].era, at.Index})
 		}
 		reached := a.gather(shard, at, g)
 		if g.settled >= revision {
@@ -55,6 +55,16 @@ func (a *Archives) Records(shard charter.Shard, prefix []byte, revision uint64) 
 		}
 	}
 	return nil, err
+}
+
+// settledBy returns the highest revision through which the shard was settled at a spot or before it. An idle shard's marks trail its image.
+func (s *shelf) settledBy(end spot) (settled uint64) {
+	for at, revision := range s.settled {
+		if at.era == end.era && at.index <= end.index {
+			settled = max(settled, revision)
+		}
+	}
+	return settled
 }
 
 // hasAbove reports whether an image is too new for a revision. It is quicker than to check the image.

@@ -39,6 +39,8 @@ type Summary struct {
 	Late     int  `json:"shards_from_checkpoint"` // those that it does not have from their first entries
 	Versions int  `json:"versions"`
 	Images   int  `json:"checkpoints"`
+	// StoodIn counts the shards that it has only from the times in which its server stood in.
+	StoodIn int `json:"shards_stood_in"`
 	// Trailing counts the shards of which another archive has a write more from its last seconds.
 	Trailing int `json:"shards_trailing"`
 }
@@ -101,9 +103,22 @@ func (v *verifier) checkIndex(one *archive, in volume) {
 // A cover is how far some sections of a shard reach, taken in order.
 type cover struct {
 	end      place
-	isLate   bool // it does not begin with the first entry
-	gaps     []string
+	isLate   bool      // it does not begin with the first entry
+	endedAt  time.Time // that of its last file
+	gaps     []gap
 	versions int
+}
+
+// A gap is the entries in (from, to], which lie between two files.
+type gap struct {
+	from, to      uint64
+	after, before time.Time
+	text          string
+}
+
+// has reports whether a write lies well within the gap. A stand-in gives its seat up before it has the last receipts.
+func (g gap) has(d debt) bool {
+	return g.from < d.index && d.index <= g.to && d.shown.time.Sub(g.after) > slack && g.before.Sub(d.shown.time) > slack
 }
 
 // add takes the part of a section that is kept, and returns an error if it leaves out versions.
@@ -114,7 +129,8 @@ func (c *cover) add(s *Section, k *stored, kept uint64) error {
 	case k.from.Index > c.end.Index && c.end.Index == 0:
 		c.isLate = true
 	case k.from.Index > c.end.Index:
-		c.gaps = append(c.gaps, fmt.Sprintf("entries %d to %d of shard %d, from before %s", c.end.Index+1, k.from.Index, k.shard, s.clock.Wall().Format(time.RFC3339)))
+		text := fmt.Sprintf("entries %d to %d of shard %d, from before %s", c.end.Index+1, k.from.Index, k.shard, s.clock.Wall().Format(time.RFC3339))
+		c.gaps = append(c.gaps, gap{c.end.Index, k.from.Index, c.endedAt, k.file.time, text})
 	case s.pointAt(c.end.Index) == c.end.Point && s.runningAt(c.end.Index) != c.end.running:
 		return errLeavesOut
 	}
@@ -123,7 +139,7 @@ func (c *cover) add(s *Section, k *stored, kept uint64) error {
 			c.versions++
 		}
 	}
-	c.end = s.placeAt(kept)
+	c.end, c.endedAt = s.placeAt(kept), k.file.time
 	return nil
 }
 
@@ -169,7 +185,7 @@ func (v *verifier) checkShard(shard charter.Shard) {
 	defer v.mu.Unlock()
 	for _, gap := range all.gaps {
 		if len(covers) > 1 {
-			v.note(nil, Gap, "no archive has %s", gap)
+			v.note(nil, Gap, "no archive has %s", gap.text)
 		}
 	}
 	if !all.isLate && len(all.gaps) == 0 && all.end.Index > 0 {
@@ -195,6 +211,7 @@ func (v *verifier) checkKeys(s *Section, k *stored) {
 func (v *verifier) judge(one *archive, shard charter.Shard, c *cover, images []*image, debts []debt) {
 	summary, reached := v.summaries[one], uint64(0)
 	summary.Images += len(images)
+	isHome, wasHome := homeOf(v.Charter(), one.server, shard)
 	for _, m := range v.starts(shard) {
 		if slices.Contains(images, m) {
 			reached = max(reached, m.point().Index)
@@ -203,9 +220,13 @@ func (v *verifier) judge(one *archive, shard charter.Shard, c *cover, images []*
 	if c != nil {
 		summary.Shards, summary.Versions, reached = summary.Shards+1, summary.Versions+c.versions, max(reached, c.end.Index)
 		for _, gap := range c.gaps {
-			v.note(one, Gap, "it lacks %s", gap)
+			if wasHome || slices.ContainsFunc(debts, gap.has) {
+				v.note(one, Gap, "it lacks %s", gap.text)
+			}
 		}
 		switch {
+		case !wasHome:
+			summary.StoodIn++
 		case !c.isLate || !v.window.since.IsZero():
 		case len(images) == 0:
 			v.note(one, Gap, "it has neither the first entries of shard %d nor a checkpoint", shard)
@@ -214,11 +235,24 @@ func (v *verifier) judge(one *archive, shard charter.Shard, c *cover, images []*
 		}
 	}
 	debts = slices.DeleteFunc(slices.Clone(debts), func(d debt) bool { return d.index <= reached })
-	if i := slices.IndexFunc(debts, func(d debt) bool { return !isExcused(one, d.shown) }); i >= 0 {
+	hasLeft := func(d debt) bool { return !isHome && c != nil && d.shown.time.Sub(c.endedAt) <= slack }
+	if i := slices.IndexFunc(debts, func(d debt) bool { return !isExcused(one, d.shown) && !hasLeft(d) }); i >= 0 {
 		v.note(one, Short, "it has shard %d up to entry %d, but its server has vouched for a write at entry %d, as %s shows", shard, reached, debts[i].index, debts[i].shown.path)
 	} else if len(debts) > 0 {
 		summary.Trailing++
 	}
+}
+
+// homeOf reports whether a shard is at home on a server, and whether it ever was. Otherwise the server answers only for the times in which it stood in.
+func homeOf(c *charter.Charter, server string, shard charter.Shard) (is, was bool) {
+	has := func(c *charter.Charter) bool {
+		home := c.Home(shard)
+		return slices.ContainsFunc(home[:], func(id charter.ID) bool { return c.Member(id).Name == server })
+	}
+	for version := c.Version(); version >= 0 && !was; version-- {
+		was = has(c.At(version))
+	}
+	return has(c), was
 }
 
 // isExcused reports whether an archive may just have ended before it could have what another's file has.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/wire"
@@ -113,5 +114,28 @@ func TestAnyChangedByteIsFoundAndMisleadsNobody(t *testing.T) {
 			}
 		}
 		must(0, os.WriteFile(path, sound, 0o600))
+	}
+}
+
+func TestOnlyAShardsHomeOwesAllItsEntries(t *testing.T) {
+	r := newRig(t, 4)
+	r.archived(3)
+	for _, s := range r.servers {
+		s.kill()
+		second := s.sections()[1]
+		s.rewrite(func(k *stored, body []byte) []byte {
+			return map[bool][]byte{true: body}[k.shard != 0 || k.file.path != second]
+		})
+		home := r.Charter.Home(0)
+		if report := r.open(s).Verify(nil); (len(report.Findings) > 0) != slices.Contains(home[:], s.signer().Member) {
+			t.Errorf("shard 0 is at home on %v, and %s has the findings %+v", home, s.name, report.Findings)
+		}
+	}
+}
+
+func TestAnImageIsSettledByTheMarksBeforeIt(t *testing.T) {
+	s := shelf{settled: map[spot]uint64{{1, 5}: 50, {1, 7}: 70, {1, 10}: 100, {0, 8}: 80}}
+	if got := s.settledBy(spot{1, 9}); got != 70 {
+		t.Errorf("it is settled through %d", got)
 	}
 }

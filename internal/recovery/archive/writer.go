@@ -258,7 +258,10 @@ func (w *Writer) take(b *batch, now time.Time) (parcels []*parcel, changed map[c
 	for _, m := range w.extras {
 		g := w.tail.progress(m.job.shard, now)
 		gaps, after := g.gaps, g.whole.Index
-		if g.takeMended(m.job, m.parcel, now); g.gaps > gaps {
+		g.takeMended(m.job, m.parcel, now)
+		if home := w.cfg.Checker.Charter().Home(g.shard); !slices.Contains(home[:], w.cfg.Signer.Member) {
+			g.gaps = gaps // a stand-in owes nothing for the time between its turns
+		} else if g.gaps > gaps {
 			w.cfg.Logger.Warn("the archive has a gap, since this server no longer has those entries; it goes on from a checkpoint",
 				"shard", g.shard, "after", after, "through", m.parcel.to.Index)
 		}
