@@ -12,7 +12,7 @@ import (
 // Only then does it take stamps, which keep a leader from dating it back.
 func TestAPutWithALeaseHasTwoShards(t *testing.T) {
 	c, _ := chartertest.New(4, 4, 1, 4)
-	b := &Book{prefix: c.LeasesOf(0), terms: c.LeasesOf(0) + "{tag}term/"}
+	b := &Book{prefix: charter.LeasesPrefix, terms: c.LeasesOf(0) + "term/"}
 	for i := range 50 {
 		txn := client.Txn{If: []client.Compare{{Key: keyOf(b.terms, 1)}}, Then: []client.Action{{Kind: client.Put, Key: fmt.Append(nil, i)}}}
 		b.spread(c, &txn)
