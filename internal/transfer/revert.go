@@ -193,6 +193,8 @@ func (p *planner) add(c Change) {
 	}
 	may := func(right charter.Right) bool { return p.charter().May(p.client, right, c.Key()) }
 	switch isAbsent := c.Revision == 0; {
+	case p.charter().IsInBooks(c.Key()) && (!isAbsent || string(c.To.Bytes()) != "0"):
+		c.LeftAlone = "it belongs to balanced books, which only payments change"
 	case !may(charter.Read) || !may(charter.Write) && !(isAbsent && may(charter.Create)):
 		c.LeftAlone = "this gateway may not write it"
 	case c.Op == "delete" && p.mayLack(&c.Record):
