@@ -46,6 +46,20 @@ That last pair also differs by other work of the same day, and has the steps for
 
 So most of the gain is from a length that holds still. Beside a fixed plain interval, rounds save about 5 µs and 3 ms at the peak, far less than their arithmetic promises.
 
+## Beside the last release
+
+Three runs each, in turns, of 30 s at the peak and 15 s on the thin load, with default settings. bd45ffdd has all of the same day's other work too. No call failed, and no answer was wrong. Audit traffic was under 1.5% of data with rounds.
+
+| | µs a call | Median read, ms | Median write, ms | Writes' p99, ms | Withheld |
+|---|---|---|---|---|---|
+| Peak: 63a61d31 | 102, 99, 97 | 32, 19, 17 | 49, 32, 28 | 175, 164, 70 | 1%, 0.2%, 0.1% |
+| Peak: bd45ffdd | 79, 79, 79 | 20, 20, 19 | 29, 30, 28 | 135, 102, 51 | 0.1% |
+| Thin: 63a61d31 | 458, 415, 401 | 11, 6.7, 6.3 | 20, 12, 10 | 68, 22, 20 | 7%, 0.3%, 0.1% |
+| Thin: bd45ffdd | 306, 325, 300 | 8.4, 8.5, 8.1 | 14, 15, 14 | 29, 30, 28 | 0.1% |
+
+**Every target is missed.** The peak costs 80% of what it did, and not half, and its p99 is not under 35 ms. The thin load costs 75%, and not 60%. **Its p99 on a calm host is 8 ms longer,** and not halved: that is the price of the lower cost.
+Two of the peak's runs stalled on a calm host. Their reads' p99 was only 62 and 55 ms, which points to syncs, but they had no timers.
+
 ## Why a write still takes two rounds
 
 Timers in all processes gave these at the peak, on a calm host, in rounds of 12 ms. The steps count from their moments.
