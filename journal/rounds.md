@@ -80,6 +80,9 @@ Only one in ten of the servers' other long steps met a collection. On calm hosts
 
 ## What it costs
 
+**[Through gateways](cheaper-doors.md) at a light load, the medians became worse than 63a61d31's:** at 30,000 a second, 8.5 to 11.7 ms for reads against 3.8 to 5.7, on a machine that was three quarters idle.
+A round was then 96 waits long, and is now 64. That has not been measured there, and is unlikely to be enough. The likely cause is that processes which wake together wait for each other, and take that for a crowded machine.
+
 With delay between firms, frames miss the steps that were meant for them. On four busy cores with `--rtt` of 2 and 15 ms, twice each, rounds cost 8% less and their median write was 0.5 to 7 ms longer. Three of the four had a worse p99, on a machine too disturbed to judge that.
 Values of 100 kB, one hot key and payments were no dearer there, once each. The median payment took 61 ms against 52, and its p99 115 against 190.
 
