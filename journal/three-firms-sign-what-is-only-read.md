@@ -30,3 +30,5 @@ Using the features together, as firms would, found these. Each has a test.
 - A batch told the repeat of a payment `denied`, which means not paid, once its payer had lost the right to pay. One record that the payer may not read had its whole batch denied.
 - Under a gateway's policy, any caller who could pay at an issuer's gateway could create money.
 - `txn --consent` refused every transaction, and `--books` crashed on an outdated charter.
+
+`TestAnAnswerDespiteAPendingTransactionIsProven` fails under 3 seeds of 40, none of them its own. Its union keeps ledgers for one second, and a client hands in a doubted answer after two. With ten seconds it passed under 120.
