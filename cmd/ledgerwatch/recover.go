@@ -117,7 +117,7 @@ func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
 		r.PassedOver = append(r.PassedOver, c.Called(id))
 	}
 	rows := []string{"SHARD\tEPOCH\tSERVER\tSTATE\tERA\tRECORDS AS OF\tLEDGER GOES FURTHER"}
-	waits := ""
+	waits, isUnshown := "", false
 	if r.Awaited != nil {
 		waits = fmt.Sprintf("These servers do not answer, and may have a last copy. Start them (nobody hears an evicted one: start its backup on another server of its firm, or name it as the survivor), or add them to --gone if they will never return: %s\n", strings.Join(r.Awaited, ","))
 	}
@@ -128,7 +128,7 @@ func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
 		for _, d := range h.Disks {
 			one := rankedDisk{h.Shard, h.Epoch, c.Called(d.Server), d.State, d.Base.Era, d.Base.Base(), h.GoesFurther(d)}
 			if d.Unshown {
-				one.Receipt = "not shown"
+				one.Receipt, isUnshown = "not shown", true
 			}
 			r.Disks = append(r.Disks, one)
 			rows = append(rows, fmt.Sprintf("%d\t%d\t%s\t%+.16q\t%d\t%s\t%t", one.Shard, one.Epoch, one.Server, one.State, one.Era, one.Receipt, one.Beyond))
@@ -137,6 +137,8 @@ func (v *visit) rankDisks(ctx context.Context, goneNames []string) error {
 	switch {
 	case len(status.Stopped()) == 0:
 		return cli.Report(v.cmd, r, "Every shard serves.\n")
+	case r.Amendment == "" && isUnshown:
+		return cli.Report(v.cmd, r, cli.Table(rows)+"\n"+waits+"No amendment is called for yet, since some disks are not shown, as just after a start. Run this again. If they stay so, do as `ledgerwatch status` says, or name their servers with --gone.\n")
 	case r.Amendment == "":
 		return cli.Report(v.cmd, r, cli.Table(rows)+"\n"+waits+"No amendment is called for. Do as `ledgerwatch status` says, see that these servers reach each other, or name with --gone the servers that will never return.\n")
 	}
