@@ -50,7 +50,7 @@ Every test that differs from 198e74b0 was read against it, by one who had writte
 
 **Put back.** `TestABusyShardIsNotRefusedBecauseAllAnswersAreLate` and `TestLateAnswersAloneAreNoOverload` had been given servers that grant credit. They pass without, as they did before, so they play that again. Only the test of answers that take a second has credit, and it was a known failure before.
 
-The check from outside was twice eased to take two firms' signatures on a transaction that only reads, once by this reader. That weakened promises 26 and 64, so it is the receipt that has to change.
+The check from outside was twice eased to take two firms' signatures on a transaction that only reads, once by this reader. That weakened promises 26 and 64, so the receipt changed instead, and the check demands three again.
 
 **What demands less, because the design gives less.**
 
@@ -61,5 +61,7 @@ The check from outside was twice eased to take two firms' signatures on a transa
 | `TestALongLineTurnsAwayItsOwnFirmOnly` | That a queue which has stood for 150 ms turns calls away. | Calls carry deadlines: `TestACallWhoseCallerHasGivenUpIsDropped`. |
 | The simulator's `isAway` | An entry within 2 s. An idle shard needs one in its present epoch and within 65 s, and every member's word that it serves. | Idle shards sleep. Each has taken a write since the storm. |
 | The tests of H1502 and H3342 | That a wide reader gets locks. | It takes none. `TestNoBusyWriterIsRefused` and `TestFortyEightBusyAccountsSettleInOneTransaction` make the demand of wide writers. |
+| `TestAMemberThatIgnoresDirectReadsDelaysFewGets` | That the first get after 30 s of silence is direct. Another client wakes the shard first. | That get is ordered on purpose, so that its revision is recent. |
+| The simulator's last fault | Service while an old council, which has yet to hand over the time, lacks its quorum. | The manual demands that quorum. Only such draws are dropped. |
 
 **As strict or stricter:** the scheduler's tests of shares, `TestAServerTakesNoSeatWhileItIsBusyCatchingUp`, `TestAFalseAccountOfADiskCostsARestoreOnlyASecondAmendment`, the judge of several setbacks, and the disk's tests of lost power.
