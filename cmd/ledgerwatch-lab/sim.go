@@ -34,6 +34,8 @@ bad disks and disasters.`,
 				opts.Log = cmd.OutOrStdout()
 			}
 			debug.SetGCPercent(400) // a run holds little, and drops a great deal
+			// But some with payments hold half a GiB.
+			debug.SetMemoryLimit(int64(max(atOnce, 4)) << 30)
 			survey := sim.RunMany(cmd.Context(), first, step, seeds, atOnce, opts, func(r sim.Result) {
 				if r.Broken != nil {
 					cmd.Printf("seed %d BROKE %v\n", r.Seed, r.Broken)
