@@ -90,7 +90,10 @@ The last was tried from 17 actions, and holds from 32. A firm that has spent its
 
 ## What is left
 
-- Once a crowd's waits pass 6 s, most of its payments are refused until the load falls. Nothing sheds them early.
+- Once a crowd's waits pass 6 s, most of its payments are refused until the load falls. Nothing sheds them early. **This is worse than before the rule.**
+  `mixed-races` on three cores held at 198e74b0, in one run, with medians of at most 0.6 s. It failed there only when starved. Now it broke row 63 in all three runs, one of them on ample cores.
+  With waits for locks left out of a client's latency it broke in one run of three, so that did not land. It held, in one run each and with medians of up to 3.3 s, when allowances were also off, or charged only for the present attempt.
+  That would weaken the defence against rogues, and was not tested against them. In the simulator, 130 callers 50 ms apart with shared keys made only about 130 in 20 s, and believing ages for 12 s made it worse.
 - Contended writers of several shards make a fifth to a third fewer than before, since they hold some keys while they wait for others. Plain payments wait in the same queues, so their median is higher in such a crowd.
 - A rogue that keeps retrying many transactions under the same ages is believed for six seconds. No test plays one.
 - `blackbox -only 'mixed-firm-dies|mixed-races'` broke row 63 on three shared cores before the livelock was mended, as the first did before this rule.
