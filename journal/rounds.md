@@ -81,7 +81,20 @@ Only one in ten of the servers' other long steps met a collection. On calm hosts
 ## What it costs
 
 **[Through gateways](cheaper-doors.md) at a light load, the medians became worse than 63a61d31's:** at 30,000 a second, 8.5 to 11.7 ms for reads against 3.8 to 5.7, on a machine that was three quarters idle.
-A round was then 96 waits long, and is now 64. That has not been measured there, and is unlikely to be enough. The likely cause is that processes which wake together wait for each other, and take that for a crowded machine.
+A round was then 96 waits long, and is now 64. The likely cause is that processes which wake together wait for each other, and take that for a crowded machine.
+
+It is a trade. These runs were in turns at cc171b8f on 32 quiet cores, for 6, 8 and 15 s. No call failed. In the first run of 64 waits the host was busier than in the others.
+
+| Load | Waits in a round | Median read, ms | Median write, ms | Writes' p99, ms | µs a call |
+|---|--:|---|---|---|---|
+| 30,000 a second through gateways, with their time | **64** | 7.7, 5.6, 6.1 | 13.3, 11.0, 11.4 | 28, 20, 21 | 288, 299, 283 |
+| | 24 | 3.0, 2.8, 2.7 | 7.1, 6.7, 6.5 | 25, 22, 24 | 645, 648, 651 |
+| Thin | **64** | 10.8, 8.7, 8.5 | 19.9, 14.7, 14.0 | 41, 30, 30 | 365, 305, 303 |
+| | 24 | 8.6, 8.6, 8.6 | 13.9, 13.9, 13.8 | 28, 28, 28 | 432, 443, 445 |
+| Peak | **64** | 21, 19, 19 | 33, 28, 27 | 104, 53, 49 | 89, 78, 79 |
+| | 24 | 20, 20, 20 | 29, 29, 29 | 71, 69, 68 | 95, 95, 96 |
+
+So 24 waits halve the light load's medians at over twice the cost, and make the peak dearer and slower. We kept 64. One constant cannot serve both: the length should follow a target for the wait, and the processors that are really idle.
 
 With delay between firms, frames miss the steps that were meant for them. On four busy cores with `--rtt` of 2 and 15 ms, twice each, rounds cost 8% less and their median write was 0.5 to 7 ms longer. Three of the four had a worse p99, on a machine too disturbed to judge that.
 Values of 100 kB, one hot key and payments were no dearer there, once each. The median payment took 61 ms against 52, and its p99 115 against 190.

@@ -115,9 +115,10 @@ func (w *Writer) offer(b *batch) {
 	if queued := w.queued.Load(); queued > 0 && queued+int64(b.bytes) > mostHeld {
 		b.parcels, b.bytes = nil, 0
 	}
+	bytes := int64(b.bytes) // the batch is the writer's once it is sent
 	select {
 	case w.batches <- b:
-		w.queued.Add(int64(b.bytes))
+		w.queued.Add(bytes)
 	default:
 	}
 }
