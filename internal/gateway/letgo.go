@@ -11,8 +11,9 @@ import (
 // A gateway learns that it is cut off only after it has taken some calls. It lets those go whose callers are sure
 // to repeat them at another, and safely. The client may yet carry out such a write, but under the same idempotency key.
 
-// A call is let go if it has waited letGoAfter, so that a gateway that only lacks the time still serves the reads that need none.
-const letGoAfter, letGoEvery = 250 * time.Millisecond, 100 * time.Millisecond
+// A call is let go if it has waited letGoAfter. A gateway that only lacks the time keeps a read for readsGoOnWithin: it answers
+// those that need none once the councillors' last word has lapsed, and every other gateway may lack the time too.
+const letGoAfter, letGoEvery, readsGoOnWithin = 250 * time.Millisecond, 100 * time.Millisecond, 3 * time.Second
 
 var (
 	errReadLetGo  = Refused.Because("%v (this gateway is cut off from the union); it is safe to send again", client.ErrRefused)
@@ -26,8 +27,9 @@ type repeatables struct {
 }
 
 type repeatable struct {
-	since time.Time
-	letGo func()
+	since  time.Time
+	writes bool
+	letGo  func()
 }
 
 // orLetGo returns an ending for one of a call's operations. It calls then, unless that has been told that the operation is let go.
@@ -39,7 +41,7 @@ func orLetGo[Result any, Ending ~func(*Result, *Problem)](c *call, writes bool, 
 	if writes {
 		why = errWriteLetGo
 	}
-	place := c.repeatables.add(func() { then(nil, why) })
+	place := c.repeatables.add(writes, func() { then(nil, why) })
 	return func(result *Result, problem *Problem) {
 		if !c.repeatables.remove(place) {
 			then(result, problem)
@@ -47,8 +49,8 @@ func orLetGo[Result any, Ending ~func(*Result, *Problem)](c *call, writes bool, 
 	}
 }
 
-func (r *repeatables) add(letGo func()) *list.Element {
-	waiting := &repeatable{time.Now(), letGo}
+func (r *repeatables) add(writes bool, letGo func()) *list.Element {
+	waiting := &repeatable{time.Now(), writes, letGo}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.waiting.PushBack(waiting)
@@ -62,12 +64,20 @@ func (r *repeatables) remove(place *list.Element) (wasLetGo bool) {
 }
 
 // letGo ends those that have waited long enough.
-func (r *repeatables) letGo() {
+func (r *repeatables) letGo(isAlone bool) {
 	var old []*repeatable
 	r.mu.Lock()
-	for first := r.waiting.Front(); first != nil && time.Since(first.Value.(*repeatable).since) >= letGoAfter; first = r.waiting.Front() {
-		old = append(old, r.waiting.Remove(first).(*repeatable))
-		first.Value = nil
+	for place := r.waiting.Front(); place != nil; {
+		waiting, next := place.Value.(*repeatable), place.Next()
+		waited := time.Since(waiting.since)
+		if waited < letGoAfter {
+			break
+		}
+		if isAlone || waiting.writes || waited >= readsGoOnWithin {
+			r.waiting.Remove(place)
+			old, place.Value = append(old, waiting), nil
+		}
+		place = next
 	}
 	r.mu.Unlock()
 	for _, waiting := range old {
