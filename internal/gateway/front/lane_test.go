@@ -2,9 +2,12 @@ package front_test
 
 import (
 	"bufio"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -24,7 +27,12 @@ func (f *fixture) converse(t *testing.T, pieces ...string) (answers []string) {
 		if err != nil {
 			return answers
 		}
-		answers = append(answers, answer(got, nil)+got.Header.Get("Content-Type")+got.Header.Get("Cache-Control"))
+		// A refusal's body ends with the connection, which is reset if the last piece was never read.
+		body, err := io.ReadAll(got.Body)
+		if got.Body.Close(); err != nil && !errors.Is(err, syscall.ECONNRESET) {
+			t.Fatal(err)
+		}
+		answers = append(answers, fmt.Sprintf("%d %s%s%s", got.StatusCode, body, got.Header.Get("Content-Type"), got.Header.Get("Cache-Control")))
 	}
 }
 
