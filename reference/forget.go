@@ -148,3 +148,10 @@ func (m *Machine) Unreported(few int) (shards []charter.Shard) {
 	}
 	return shards
 }
+
+// AwaitsEntries reports whether the shard has work that only further entries can do, whether or not any call comes:
+// locks to end, or more transactions to forget than one entry can.
+func (m *Machine) AwaitsEntries() bool {
+	kept, _ := m.Kept()
+	return m.HasLocks() || kept > idleExpiry
+}
