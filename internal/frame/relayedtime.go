@@ -2,6 +2,7 @@ package frame
 
 import (
 	"errors"
+	"fmt"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/keys"
@@ -23,9 +24,18 @@ func (f *SignedTimeAsk) append(b []byte, _ *coder) []byte {
 
 func (f *SignedTimeAsk) read(r *wire.Reader, c *coder) {
 	f.For, f.Nonce = charter.ID(r.Uint32()), r.Uint()
-	if !c.checker.Charter().Is(f.For, charter.Server) {
-		r.Fail("not a server")
+	c.must(r, func() error { return checkRole(c.checker.Charter(), f.For, charter.Server) })
+}
+
+// checkRole takes an unknown member for one that an amendment has just added, which the sender may have heard of first.
+func checkRole(union *charter.Charter, id charter.ID, role charter.Role) error {
+	switch m := union.Member(id); {
+	case m == nil:
+		return charter.ErrEarly
+	case m.Role != role:
+		return fmt.Errorf("not a %s", role)
 	}
+	return nil
 }
 
 // A SignedTime answers a [SignedTimeAsk], by the same way. Decoding checks its signature.
@@ -55,7 +65,10 @@ func (f *SignedTime) read(r *wire.Reader, c *coder) {
 	f.Councillor = charter.ID(r.Uint32())
 	copy(f.Signature[:], r.Fixed(len(f.Signature)))
 	c.must(r, func() error {
-		if !c.checker.Charter().Is(f.Councillor, charter.Councillor) || !c.checker.Signed(f.Councillor, keys.ForTime, f.Digest(), f.Signature) {
+		if err := checkRole(c.checker.Charter(), f.Councillor, charter.Councillor); err != nil {
+			return err
+		}
+		if !c.checker.Signed(f.Councillor, keys.ForTime, f.Digest(), f.Signature) {
 			return errors.New("no councillor has signed it")
 		}
 		return nil
