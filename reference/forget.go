@@ -87,10 +87,17 @@ func (m *Machine) takeReports(receipts []Receipt) {
 	}
 }
 
+// idleForgetting is how many records an entry with no requests may forget, from the fifth rules on. Such entries come
+// only once a second, and must clear what a burst has left.
+const idleForgetting = 512
+
 // forget removes some of the records that nobody needs: more than an entry of so many requests can add.
 func (m *Machine) forget(requests int) {
-	q := &m.header.kept
-	for range idleExpiry + requests {
+	q, most := &m.header.kept, idleExpiry+requests
+	if requests == 0 && m.goesByAge() {
+		most = idleForgetting
+	}
+	for range most {
 		if q.first == q.next || m.remembers(q.oldest) || m.state.cost >= segmentCost {
 			return
 		}
