@@ -141,6 +141,7 @@ But two signatures of three are not final, and the patches for that never conver
 - [rights-for-each-caller.md](rights-for-each-caller.md): where a gateway checks its policy, and why its access log drops no line.
 - [batches-of-payments.md](batches-of-payments.md): many payments in one transaction, each with its own outcome and receipt.
 - [etcd-leases.md](etcd-leases.md): why a lease is a record that gateways end by their own timers, and why a value's salt names it.
+- [gets-as-the-time-lapses.md](gets-as-the-time-lapses.md): why some gets wait once the whole council has died, and a mend that costs too much.
 - [the-deciding-shard.md](the-deciding-shard.md): why one named shard decides each transaction, and why the others still keep its outcome.
 - [faster-payments.md](faster-payments.md): the roofline of a payment, three rounds or four, and why its p99 is still missed.
 
