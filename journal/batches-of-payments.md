@@ -25,3 +25,12 @@ We first meant to show only the record. A rogue gateway could then have put a re
 That is a sum, if the batch paid one payee twice. A payee that doubts its payer should check that the records of one transaction come to no more than that sum.
 
 ## Figures
+
+`bench --servers 24 --shards 2000 --rtt 2ms --payments 8 --value-size 200 --duration 12s --timeout 5s` ran in turns on 32 cores, at cd5cb24c. The host withheld from 0.5 to 2.7% over each whole turn. No balance was wrong.
+
+| Load | Made a second | Failed | Servers' µs each | Median, ms | p99, ms |
+|---|---|---|---|---|---|
+| Single, 6,000 a second | 4,720, 5,959, 5,957 | 637, 0, 0 | 3,586, 2,862, 2,941 | 427, 104, 84 | 4,362, 314, 226 |
+| `--batch 32`, 30,000 a second | 9,006, 26,194, 21,448 | 208,329, 0, 8,288 | 1,698, 719, 828 | 5,001, 486, 1,203 | 5,022, 1,870, 5,001 |
+
+So a batched payment costs about a quarter, but **30,000 a second within 100 ms is missed,** and once the union collapsed. That was not traced. Each of a batch's nine shards still gets its whole body.

@@ -100,3 +100,21 @@ The last was tried from 17 actions, and holds from 32. A firm that has spent its
   Afterwards each held in one run, the first on six cores. On three, the second still had up to a tenth of its payments refused.
 - An attempt lives for 1.5 s at most, so a transaction whose two rounds take longer is refused, even with no rival.
 - A new leader does not know the holders that the last one prepared. They end by their deadlines.
+
+## Further trials on the collapse
+
+In `mixed-races`, the median goes 1.3, 2.8, 4.4, 6.3 and 8 s in the racers' first five seconds. So waits of over six seconds are its result, and not its start.
+By reading, a part of the cause is that near a floor the queue releases opposite adds in one entry. Younger ones overtake an older add that is unsure, and must then give way.
+Separating them only put the collapse off by a second or two. Three to five unions shared ten cores in these runs.
+
+| Variant | Runs in which promise 63 held |
+|---|---|
+| Unchanged | 0 of 1 |
+| A: a client's latency leaves out waits for locks | 1 of 1, but it still collapsed |
+| A, and no holder counts as overstaying | 1 of 2 |
+| A, and those that overstay keep their place | 1 of 2 |
+| A, and a grace only once the allowance is spent | 0 of 1 |
+| A, and retries queue only where they were blocked | 0 of 3 |
+| Opposite adds apart, with or without A | 1 of 4 |
+
+Not tried: keeping opposite adds apart with queued retries, and refusing early. The design at 198e74b0 does not collapse in this scenario.

@@ -85,3 +85,14 @@ An export that its reader could see only part of would have the rest deleted. A 
 
 The trie is ordered by the hashes of keys, and a record does not hold its key. So the rules cannot find a prefix's records: the leader would have to name them in entries.
 A record would then vanish with no version, which the store now takes for the sign of an invented state. Claims, fills, quotas and both chains of versions rely on that too. It needs a model first.
+
+## At the peak
+
+`bench --shifting --servers 24 --shards 2000 --rate 190000 --duration 20s --timeout 3s` ran in turns on 32 cores, at cd5cb24c. All archives shared the servers' one disk. No answer was wrong.
+
+| | Servers' µs a call | Writes' p99, ms | Failed, of 3.8 million |
+|---|---|---|---|
+| Without | 90, 80, 80 | 277, 64, 60 | 0, 0, 0 |
+| `--archive` | 105, 100, 91 | 3,000, 3,000, 205 | 446,690, 267,807, 0 |
+
+**That is 14 to 26% more, against a target of 5%, and two runs failed calls.** The cause was not traced. The shared disk is the first suspect.
