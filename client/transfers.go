@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"quayside.example/ledgerwatch/internal/batching"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/session/batching"
 )
 
 type (

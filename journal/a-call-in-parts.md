@@ -42,7 +42,7 @@ The machine was busy with other work, so these are shares of profiles, from one 
 |---|--:|--:|
 | The raw timer is read through the vDSO, in 36 ns, and not by a system call: servers | 6.4% | 1.0% |
 | The same, in clients | 9.7% | not profiled alone |
-| A frame's shards are [prefetched](../internal/prefetch/prefetch.go), and the outbox remembers its last list: taking calls | 11.1% | 10.0% |
+| A frame's shards are [prefetched](../internal/storage/prefetch/prefetch.go), and the outbox remembers its last list: taking calls | 11.1% | 10.0% |
 | The same, in taking statements | 4.1% | 4.3% |
 | Recent signatures are found without hashing, and a write's path is not copied: checking a write's signature | 3.6% | 3.2% |
 | A parcel's tree is built in place | 2.1% | 2.0% |

@@ -25,7 +25,7 @@
 | Refuse every call with an idempotency key for as long as the leap | A day's outage would stop payments for a second day |
 | Refuse only those whose memos have ended early | Built |
 
-**Fix.** Each member [notes on its disk](../internal/member/lapses.go) the memos that a step of over a minute has cut short, and orders no call with such a key until it would have ended anyway. The ledger's results are as before.
+**Fix.** Each member [notes on its disk](../internal/server/member/lapses.go) the memos that a step of over a minute has cut short, and orders no call with such a key until it would have ended anyway. The ledger's results are as before.
 
 **Cost.** After a true outage too, such a repeat is "unknown", and its key cannot be used anew, for up to the outage's length. For a day, each memo that ends leaves a row. They are deleted after a day with no such step.
 

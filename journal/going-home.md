@@ -23,7 +23,7 @@ and frames waited 200 to 300 ms for it. Shards went on stopping at the pace at w
 
 | Mend | Gain by itself |
 |---|---|
-| [The returning server gives shards their turns](../internal/member/homing.go), about twenty at once. This replaces the spreading of marks by shard number, which knew nothing of its load, and did nothing after a planned stop | On four cores, at 12,000 calls a second, a move took 0.3 to 1.4 s at the median, and 130 calls were refused meanwhile. Before, at 14,000, it was 0.6 to 2.5 s, and 1,800 to 8,400. All were home after 25 s, and not 12 |
+| [The returning server gives shards their turns](../internal/server/member/homing.go), about twenty at once. This replaces the spreading of marks by shard number, which knew nothing of its load, and did nothing after a planned stop | On four cores, at 12,000 calls a second, a move took 0.3 to 1.4 s at the median, and 130 calls were refused meanwhile. Before, at 14,000, it was 0.6 to 2.5 s, and 1,800 to 8,400. All were home after 25 s, and not 12 |
 | A server that has caught up fetches the base in one round trip, and not in three or more | Not measured apart |
 | Supplied entries have their signatures checked in a batch | They were 23% of a returning server's time. The gain was not measured apart |
 

@@ -31,7 +31,7 @@ An earlier load, with `--retention 40s`, stalled at 1.8 million when tests took 
 
 | Change | By itself, in single profiles on the three cores |
 |---|---|
-| [Rows that lie within 2 KiB](../internal/disk/neighbours.go) are read with one system call, in whatever order they are asked for | Reading fell from 42% of a walk within a tag to 14%. Keys that were written far apart in time gain nothing |
+| [Rows that lie within 2 KiB](../internal/storage/disk/neighbours.go) are read with one system call, in whatever order they are asked for | Reading fell from 42% of a walk within a tag to 14%. Keys that were written far apart in time gain nothing |
 | A watch's first round gives a shard 12 lines more than twice its last batch, to spare a second round | Not measured apart |
 | A frame's rows are allocated at once, and its first 256 KiB are borrowed | Growing the list was 3% of a listing client. The borrowing did not show |
 | A gateway sorts a batch by key only for a watcher that wants part of it | Not measured apart. The watchers' goroutines were under 1% of a gateway |

@@ -8,7 +8,7 @@ Every write waits for the slowest of three. The old rule added up the time for w
 
 ## The rule
 
-[Count stalls](../internal/policy/stutter.go), however long. Each drains away in 4 s, and more than two above what is common is a ground. A server also says how long its process has stood still in each half second, which [a goroutine that naps](../internal/server/stillness.go) measures.
+[Count stalls](../internal/server/policy/stutter.go), however long. Each drains away in 4 s, and more than two above what is common is a ground. A server also says how long its process has stood still in each half second, which [a goroutine that naps](../internal/server/stillness.go) measures.
 
 Two of 20 simulated servers are slow, beside a calm p99 of 10 ms. These are the p99 from 5 s to 20 s, and the epochs that began then. Each cell has the two apart, and in one shard.
 

@@ -71,7 +71,7 @@ In the last the witness used its whole fifth of the goroutine, as one stall of 1
 
 ## What was changed
 
-1. **Doubts are answered from edits.** The rules already note what each entry's edits have replaced. A copy now keeps those for 3 s ([pastedits.go](../internal/store/pastedits.go)).
+1. **Doubts are answered from edits.** The rules already note what each entry's edits have replaced. A copy now keeps those for 3 s ([pastedits.go](../internal/storage/store/pastedits.go)).
    The earlier trial kept replaced records from the entry's changes, which a false state root can make wrong. Edits are the trie's own items, so they are right in any state. Older doubts still search the versions.
 2. **The witness works for 1 ms at a time,** and not for up to 20 in each tick. It wakes itself for the rest, so its share is the same. That waking takes no worker, since rogues can keep all of those busy.
 3. **An absent number formats no error.** That was 9% of all allocated objects.

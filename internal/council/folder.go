@@ -11,9 +11,9 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/council/comet"
-	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/durable"
 	"quayside.example/ledgerwatch/internal/keyfile"
+	"quayside.example/ledgerwatch/internal/storage/disk"
 	"quayside.example/ledgerwatch/keys"
 )
 

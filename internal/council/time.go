@@ -14,9 +14,9 @@ import (
 
 	"quayside.example/ledgerwatch/internal/clock"
 	"quayside.example/ledgerwatch/internal/council/councillor"
-	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/durable"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage/disk"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 

@@ -7,9 +7,9 @@ import (
 	"net/http"
 
 	"quayside.example/ledgerwatch/client"
-	"quayside.example/ledgerwatch/internal/batching"
 	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/internal/gateway/rights"
+	"quayside.example/ledgerwatch/internal/session/batching"
 	"quayside.example/ledgerwatch/internal/strictjson"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/internal/member"
+	"quayside.example/ledgerwatch/internal/server/member"
 	"quayside.example/ledgerwatch/wire"
 )
 

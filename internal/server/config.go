@@ -5,7 +5,7 @@ import (
 	"log/slog"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/storage/disk"
 	"quayside.example/ledgerwatch/internal/tuning"
 	"quayside.example/ledgerwatch/keys"
 )

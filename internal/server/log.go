@@ -8,9 +8,9 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/closing"
-	"quayside.example/ledgerwatch/internal/outbox"
 	"quayside.example/ledgerwatch/internal/sealing"
-	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/internal/server/outbox"
+	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/internal/server"
-	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/reference"
 )
 

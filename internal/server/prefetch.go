@@ -2,7 +2,7 @@ package server
 
 import (
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/member"
+	"quayside.example/ledgerwatch/internal/server/member"
 )
 
 // mostPrefetched is about as many shards as the processor's nearest caches hold beside the work on them.

@@ -5,10 +5,10 @@ import (
 	"fmt"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/disk"
-	"quayside.example/ledgerwatch/internal/member"
 	"quayside.example/ledgerwatch/internal/recovery/archive"
-	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/internal/server/member"
+	"quayside.example/ledgerwatch/internal/storage/disk"
+	"quayside.example/ledgerwatch/internal/storage/store"
 )
 
 // Rebuild makes an empty disk a server's, with some shards from archives. Like a backup, it has no incarnation, and so closes no epoch.

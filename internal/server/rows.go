@@ -8,8 +8,8 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/disk"
-	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/internal/storage/disk"
+	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/wire"
 )
 

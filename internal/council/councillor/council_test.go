@@ -11,8 +11,8 @@ import (
 	"quayside.example/ledgerwatch/epoch/epochtest"
 	"quayside.example/ledgerwatch/internal/council/councillor"
 	"quayside.example/ledgerwatch/internal/council/counciltest"
-	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage/disk"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/wire"
 )

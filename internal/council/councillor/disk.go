@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/storage/disk"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"

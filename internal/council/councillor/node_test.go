@@ -16,9 +16,9 @@ import (
 	"quayside.example/ledgerwatch/epoch/epochtest"
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/council/councillor"
-	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/sealing"
+	"quayside.example/ledgerwatch/internal/storage/disk"
 	"quayside.example/ledgerwatch/merkle"
 	"quayside.example/ledgerwatch/wire"
 )

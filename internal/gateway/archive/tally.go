@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"quayside.example/ledgerwatch/internal/disk"
+	"quayside.example/ledgerwatch/internal/storage/disk"
 )
 
 // Pebble takes damage near the end of its log or manifest for a crash, and drops what it cannot read. So each batch adds its

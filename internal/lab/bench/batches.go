@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/client"
-	"quayside.example/ledgerwatch/internal/batching"
+	"quayside.example/ledgerwatch/internal/session/batching"
 )
 
 // fillFor is how long a batch waits to be full. That counts towards its payments' waits.

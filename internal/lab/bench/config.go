@@ -7,7 +7,7 @@ import (
 	"log/slog"
 	"time"
 
-	"quayside.example/ledgerwatch/internal/batching"
+	"quayside.example/ledgerwatch/internal/session/batching"
 	"quayside.example/ledgerwatch/reference"
 )
 

@@ -8,8 +8,8 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/member"
 	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/internal/server/member"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/wire"
 )

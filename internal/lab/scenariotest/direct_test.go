@@ -18,7 +18,7 @@ import (
 	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/internal/session"
-	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 )

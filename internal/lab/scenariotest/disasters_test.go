@@ -8,15 +8,15 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
-	"quayside.example/ledgerwatch/internal/disk"
-	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
-	"quayside.example/ledgerwatch/internal/member"
 	"quayside.example/ledgerwatch/internal/recovery/backup"
 	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/internal/server/member"
 	"quayside.example/ledgerwatch/internal/session"
-	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/internal/storage/disk"
+	"quayside.example/ledgerwatch/internal/storage/fetch"
+	"quayside.example/ledgerwatch/internal/storage/store"
 )
 
 func (s *scene) openStore(d *disk.Memory) *store.Store {

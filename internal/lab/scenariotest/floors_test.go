@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/internal/storage/disk"
 )
 
 // L2022: the leader has stored no receipt of its last write, so its disk ranks no higher than the backups.

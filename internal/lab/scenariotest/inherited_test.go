@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage/disk"
 )
 
 // startTimeBehindAWrite founds a successor whose time starts below the revision of an answered write, which it returns.

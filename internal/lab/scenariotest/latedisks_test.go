@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/storage/disk"
 )
 
 var lateSeeds = []uint64{20, 21, 22, 23, 24, 25, 26, 27}

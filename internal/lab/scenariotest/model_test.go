@@ -11,13 +11,13 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/epoch/epochtest"
 	"quayside.example/ledgerwatch/internal/closing"
-	"quayside.example/ledgerwatch/internal/disk"
-	"quayside.example/ledgerwatch/internal/fetch"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/recovery/ranking"
 	"quayside.example/ledgerwatch/internal/sealing"
-	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/internal/storage/disk"
+	"quayside.example/ledgerwatch/internal/storage/fetch"
+	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/reference"
 )
 

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/storage/disk"
 )
 
 // restoreALongerBranch publishes a second restore, from a backup of the first era that has more entries than the second.

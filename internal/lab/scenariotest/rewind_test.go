@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/recovery/backup"
+	"quayside.example/ledgerwatch/internal/storage/disk"
 )
 
 // succeedWith founds the successor that is proposed for some disks, and adopts them all. It reports whether writes were said to return.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/storage/disk"
 )
 
 // certifyLate publishes a restore, and has the council decide on its proposal only after something else has happened.

@@ -3,8 +3,8 @@ package scenariotest
 import (
 	"testing"
 
-	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/storage/disk"
 )
 
 // H1201.

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/storage/disk"
 )
 
 // The shard wanders over servers that go down and return, until its records and its ledger lie scattered. Then two members

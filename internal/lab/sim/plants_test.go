@@ -1,21 +1,21 @@
 package sim_test
 
 const (
-	member      = "internal/member/member.go"
-	leader      = "internal/member/leader.go"
-	follower    = "internal/member/follower.go"
-	closer      = "internal/member/closer.go"
-	filler      = "internal/member/filler.go"
-	statements  = "internal/outbox/statements.go"
-	answering   = "internal/member/direct.go"
+	member      = "internal/server/member/member.go"
+	leader      = "internal/server/member/leader.go"
+	follower    = "internal/server/member/follower.go"
+	closer      = "internal/server/member/closer.go"
+	filler      = "internal/server/member/filler.go"
+	statements  = "internal/server/outbox/statements.go"
+	answering   = "internal/server/member/direct.go"
 	asking      = "internal/session/direct.go"
 	answer      = "epoch/answer.go"
 	rows        = "internal/server/rows.go"
 	vouch       = "epoch/vouch.go"
 	successor   = "epoch/successor.go"
 	proposal    = "internal/closing/proposal.go"
-	salvage     = "internal/member/salvage.go"
-	clocks      = "internal/member/clocks.go"
+	salvage     = "internal/server/member/salvage.go"
+	clocks      = "internal/server/member/clocks.go"
 	sessionTime = "internal/session/time.go"
 	baseRule    = "internal/closing/base.go"
 )
@@ -66,7 +66,7 @@ var plants = []plant{
 	without("three-vouches", 1,
 		before(leader, "p.vouches[seat] = *v", "if seat == 1 { p.vouches[2] = *v }"),
 		before(vouch, "if v[i].Shard != e.Shard", "if i == 2 { continue }")),
-	without("two-results", 5, never(vouch, "«ran < 2»"), never("internal/policy/decide.go", "«(seats&v.Full).Len() < needed»")),
+	without("two-results", 5, never(vouch, "«ran < 2»"), never("internal/server/policy/decide.go", "«(seats&v.Full).Len() < needed»")),
 	without("none-against", 5, before(vouch, "err = v[i].Check(c)", "if i > 0 { continue }")),
 
 	// Direct reads.
@@ -77,7 +77,7 @@ var plants = []plant{
 	without("answer-index", 1, before(answering, "if key.Index > final {", "v.Point = m.copy.Final().Point")),
 	without("answer-full", 1, always(answering, "«m.copy.Ran() == v.Point»")),
 	without("stop-answering", 1, always(answering, "«m.state == Open»")),
-	paying("answer-pending", never("internal/store/current.go", "«state.IsPending()»")),
+	paying("answer-pending", never("internal/storage/store/current.go", "«state.IsPending()»")),
 	aimed("answer-again", "TestFollowersAreNotAskedForARecordThatTheyHavePassed", always(asking, "«v.Point.Index < longest.Point.Index»"),
 		before(asking, "behind := make(", "longest = new(*r.replies[0].said()); longest.Point.Index = r.shown().Record.Index")),
 	aimed("answer-entry", "TestAWriteOnBothSidesOfAForkIsNotRead", never(answer, "«entry != a.Entry»")),
@@ -91,26 +91,26 @@ var plants = []plant{
 	paying("add-order", never("reference/adds.go", "(v.Revision); «i > 0»")),
 	paying("fresh-wait", always("internal/session/locks.go", "«p.Ahead == 0»")).alsoIn("mixed-races"), // K6
 	aimed("forget-peers", "TestADeciderRemembersACommitUntilItsPeersKnowOfIt", never("reference/forget.go", "«slices.ContainsFunc(k.shards, mayAsk)»")),
-	paying("resolve", never("internal/member/resolver.go", "«records.HasLocks()»")),
+	paying("resolve", never("internal/server/member/resolver.go", "«records.HasLocks()»")),
 	aimed("lobby", "TestNothingStarvesOnAnAccountThatIsNeverFree",
-		always("reference/awaited.go", "if «k.holders == 0» ||"), never("internal/member/lobby.go", "«len(y.wanted) > 0»")),
+		always("reference/awaited.go", "if «k.holders == 0» ||"), never("internal/server/member/lobby.go", "«len(y.wanted) > 0»")),
 
 	// The mends of bugs in transactions.
 	undoing("W2005", 0, always("reference/adds.go", "«best+add.By <= ceiling»")).alsoIn("mixed-races"),
 	undoing("W2011", 1, never("reference/idempotency.go", "«m.terms.Member(client).Standing == charter.Active»")).alsoIn("mixed-races"),
-	undoing("W2012", 1, always("internal/comparing/memos.go", "«slices.ContainsFunc(slices.Collect(try.Keys), isKey)»")).alsoIn("mixed-races"),
+	undoing("W2012", 1, always("internal/session/comparing/memos.go", "«slices.ContainsFunc(slices.Collect(try.Keys), isKey)»")).alsoIn("mixed-races"),
 	undoing("L2008", 0, before("reference/idempotency.go", "return made < m.aging().memos", "return m.header.clock.Sub(made) > m.memoLife()")).alsoIn("mixed-time"),
 	aimed("L2008-rules-4", "TestALeapIsRememberedAcrossACheckpoint", never("reference/idempotency.go", "«h.clock.Sub(from) > longestStep»")).in("./reference"),
 	aimed("L2004", "TestARecoveryTearsNoPaymentBetweenOtherShards/paid1/the_lost_shard_decides", never("reference/doubt.go", "«v.State == Forgotten && era != 0»")),
-	aimed("H2001", "TestTheCostOfEndingATransactionGrowsLinearlyWithItsShards", never("internal/member/ending.go", "if «e.txn.HasDecider()» {")),
-	aimed("H2002", "TestAnUndecidedAddEndsThoughManyOlderOnesWaitForIt", before("internal/member/resolver.go", "r.endings = nil", "list = list[:min(len(list), 256)]")),
-	aimed("H2003", "TestLocksEndWhileNoMemberOfAShardIsAmongItsCandidates", before("internal/member/errands.go", "members := c.lane(shard).members", "return union.Candidates(shard)")),
+	aimed("H2001", "TestTheCostOfEndingATransactionGrowsLinearlyWithItsShards", never("internal/server/member/ending.go", "if «e.txn.HasDecider()» {")),
+	aimed("H2002", "TestAnUndecidedAddEndsThoughManyOlderOnesWaitForIt", before("internal/server/member/resolver.go", "r.endings = nil", "list = list[:min(len(list), 256)]")),
+	aimed("H2003", "TestLocksEndWhileNoMemberOfAShardIsAmongItsCandidates", before("internal/server/member/errands.go", "members := c.lane(shard).members", "return union.Candidates(shard)")),
 
 	// Closing an epoch.
 	without("stop-vouching", 5,
 		never(follower, "case «m.state != Open»:"), always(follower, "must(«f.m.state == Open»"),
 		before(member, "m.filler.step()", "if m.state == Stopped && m.copy.Head() == m.closer.vouched { m.follower.step() }")),
-	without("two-closers", 8, never(proposal, "«closers < 2»"), never(closer, "«closers < 2»"), before("internal/member/wishes.go", "s.meetWishes()",
+	without("two-closers", 8, never(proposal, "«closers < 2»"), never(closer, "«closers < 2»"), before("internal/server/member/wishes.go", "s.meetWishes()",
 		"if len(s.wishes) > 0 { s.stop(); m.closer.closeAlone(&charter.Recovery{Era: m.epoch.Era}, s.wishes[0].seats) }")),
 	without("hold-base", 5, always(baseRule, "«l.Has(base)»")),
 	without("extend-base", 8,
@@ -122,7 +122,7 @@ var plants = []plant{
 	without("drop-beyond", 1, never(member, "«m.copy.Head().Index > e.Base.Index»")),
 
 	// Watermarks.
-	aimed("below-watermark", "TestNoWriteIsSmuggledBelowAWatermark/(as_an_entry|at_a_closing)", never("internal/member/ledger.go", "«e.Time < m.watermark()»")),
+	aimed("below-watermark", "TestNoWriteIsSmuggledBelowAWatermark/(as_an_entry|at_a_closing)", never("internal/server/member/ledger.go", "«e.Time < m.watermark()»")),
 	aimed("sync-watermark", "TestNoWriteIsSmuggledBelowAWatermark/to_members_that_have_restarted", before("internal/server/watermarks.go", "if t == 0 {", "return")),
 	aimed("inherit-watermark", "TestNoWriteIsSmuggledBelowAWatermark", before(closer, "next := epoch.Epoch{", "watermark = 0")),
 
@@ -160,7 +160,7 @@ var plants = []plant{
 
 	// Storms seldom or never meet these attacks, so each has a script.
 	aimed("reach-base", "TestAStandInKeepsItsLedgerUntilAnOldCopyHasReachedTheBase",
-		always("internal/member/ledger.go", "m.isSeated() && «m.copy.Ran().Index >= m.epoch.Base.Index && m.hasBase()»")),
+		always("internal/server/member/ledger.go", "m.isSeated() && «m.copy.Ran().Index >= m.epoch.Base.Index && m.hasBase()»")),
 	aimed("third-consents", "TestARogueCannotSeatAProcessThatNeverRan",
 		before(proposal, "if b.By.Seal.Process != p.Next.Seats[seat]", "if !b.Closes { continue }")),
 	aimed("excuse-needs-fork", "TestARoguesOwnVouchExcusesNoFollower",
@@ -168,21 +168,21 @@ var plants = []plant{
 	aimed("take-led", "TestARogueCannotBindARestartedMemberToARivalLedger", never(closer, "case «!p.hasShown(report.End)»")),
 	aimed("taken-yields", "TestARogueCannotOutbidTheThirdMemberAtAnOldDisk/it_leads", never(closer, "«c.areFollowers(seat) && p.hasShown(to)»")),
 	aimed("two-words", "TestARoguesWordHasNoCopyOfALostWriteReplaced",
-		before("internal/member/eras.go", "words = append(words, p.report.Kept)", "m.kept = p.report.Kept"),
+		before("internal/server/member/eras.go", "words = append(words, p.report.Kept)", "m.kept = p.report.Kept"),
 		always(salvage, "«m.copy.HeldIndex() > e.Base.Index»")),
 	aimed("stands-aside", "TestACopyThatCanNeverFillGivesItsSeatUp", never(member, "«m.standsAside()»"), noRefill),
 	aimed("keep-each", "TestACloserKeepsTheLedgerOfEachBaseThatItHasSigned",
-		edit{"internal/store/entries.go", "Copy) Find(p reference.Point) *reference.Entry {«»", "if BUG && !c.Has(p) { return nil };", ""}),
+		edit{"internal/storage/store/entries.go", "Copy) Find(p reference.Point) *reference.Entry {«»", "if BUG && !c.Has(p) { return nil };", ""}),
 	aimed("keep-number", "TestAServerThatHasDeletedItsCopyOpensNoOldEpochAgain",
 		before(filler, "m.copy.Delete()", "m.copy.Delete(); m.begin(&epoch.Certified{Epoch: epoch.First(m.srv.Checker.Charter(), m.shard)}); m.save(); return")),
 	aimed("root-receipt", "TestARogueCannotFillAServerWithFalseRecords",
 		edit{"epoch/vouch.go", "func (f *Final) Check(c *charter.Checker) error {«»", "if BUG { return f.Epoch.Check(c) }", ""}),
 	aimed("root-on-ledger", "TestARogueCannotFillAServerFromALostBranch",
 		always(filler, "«point == m.epoch.Base»"), never(filler, "«final.Epoch.Era != m.epoch.Era»"),
-		never("internal/member/ledger.go", "«m.state == Frozen» && w.Need"), noRefill),
+		never("internal/server/member/ledger.go", "«m.state == Frozen» && w.Need"), noRefill),
 	aimed("full-truncates", "TestAnAbsentMemberAndItsStandInHaveEveryWriteBetweenThem",
 		before(filler, "f.tidyAt = now + beatEvery", "m.copy.Truncate(reference.TimeOf(m.srv.Wall().Add(-limits.Retention)))"),
-		before("internal/store/roots.go", "limit := min(c.stored.Index,", "if c.stored.Index == 0 && c.final.Index > c.top().after.Index { c.top().after = c.final.Point; c.touch() }")),
+		before("internal/storage/store/roots.go", "limit := min(c.stored.Index,", "if c.stored.Index == 0 && c.final.Index > c.top().after.Index { c.top().after = c.final.Point; c.touch() }")),
 
 	// The union's time.
 	aimed("own-number", "TestNoRevisionComesAgainThoughEveryDiskAndClockHasGoneBack", before("internal/clock/keeper.go", "return Reply{Ask: ask, State: k.record.State",

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/epoch"
-	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/merkle"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/disk"
-	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/internal/storage/disk"
+	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )

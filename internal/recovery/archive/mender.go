@@ -9,7 +9,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/recovery/ranking"
-	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )

@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/recovery/archive"
 	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/internal/storage/disk"
 )
 
 // FromArchives makes the directory that [Take] would have made of a server, from any servers' archives. It has the shards that are named,

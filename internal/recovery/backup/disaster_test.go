@@ -17,10 +17,10 @@ import (
 	"quayside.example/ledgerwatch/internal/council"
 	"quayside.example/ledgerwatch/internal/drafting"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
-	"quayside.example/ledgerwatch/internal/member"
 	"quayside.example/ledgerwatch/internal/recovery/backup"
 	"quayside.example/ledgerwatch/internal/recovery/salvage"
 	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/internal/server/member"
 	"quayside.example/ledgerwatch/reference"
 )
 

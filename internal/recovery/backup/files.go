@@ -12,9 +12,9 @@ import (
 	"regexp"
 	"slices"
 
-	"quayside.example/ledgerwatch/internal/disk"
 	"quayside.example/ledgerwatch/internal/durable"
-	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/internal/storage/disk"
+	"quayside.example/ledgerwatch/internal/storage/store"
 )
 
 // usedFile is in a copy from when a server first opens it, and so begins to change its files.

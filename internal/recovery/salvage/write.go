@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/store"
+	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/trie"

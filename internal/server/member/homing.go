@@ -1,0 +1,84 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/closing"
+	"quayside.example/ledgerwatch/internal/server/policy"
+	"quayside.example/ledgerwatch/internal/storage/fetch"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A shard stops while it goes home, for as long as its returning server takes over a dozen messages. With hundreds of shards
+// at once that is seconds. So the server tells only a few that it has caught up, and the next as each of those serves again.
+// The pace thus follows what it can do. See journal/going-home.md.
+
+// A homecoming is a shard's turn to go home.
+type homecoming struct {
+	m  *Member
+	at time.Duration
+}
+
+func (h homecoming) isOver(now time.Duration) bool {
+	return h.m.answersIn(h.m.epoch.Number) || now-h.at > homeWithin
+}
+
+// takeTurn gives a shard a turn to go home, if one is free.
+func (s *Server) takeTurn(m *Member, now time.Duration) (ok bool) {
+	s.homing = slices.DeleteFunc(s.homing, func(h homecoming) bool { return h.isOver(now) })
+	if len(s.homing) >= leastHoming+s.members/homingPart {
+		return false
+	}
+	s.homing = append(s.homing, homecoming{m, now})
+	return true
+}
+
+// awaitTurn decides whether a server with no seat keeps quiet about having caught up. It never does towards a shard that needs it.
+func (s *standing) awaitTurn(now time.Duration) {
+	m := s.m
+	s.awaitsTurn = false
+	if m.state != Outside || !m.filler.hasCaughtUp() || s.lacksRecords() {
+		return
+	}
+	lineup, ok := s.lineup(&m.epoch.Seats)
+	if !ok || s.self < 0 || s.recovery() != nil {
+		return
+	}
+	v := s.view(lineup, now)
+	if v.Broken() {
+		return
+	}
+	if s.awaitsTurn = s.wouldCostVersions(lineup); s.awaitsTurn || s.hasTurn {
+		return
+	}
+	v.Full |= policy.Only(s.self)
+	next, _ := policy.Decide(v)
+	// While it catches up with other shards its vouches would lag, and it would lose the seat again.
+	s.couldGoHome.runWhile(next.Seats.Has(s.self), now)
+	isEarly := m.srv.Fetches.IsBusy(now) && now-s.couldGoHome.since < awaitsOthersFor
+	s.hasTurn = s.couldGoHome.isRunning && !isEarly && m.srv.takeTurn(m, now)
+	s.awaitsTurn = !s.hasTurn
+}
+
+// wouldCostVersions reports whether this server lacks old versions, and could take the seat of a member that may have them.
+func (s *standing) wouldCostVersions(now policy.Lineup) (would bool) {
+	for i := range (now.Seats &^ policy.Home).All() {
+		would = would || s.places[i].report.Report == nil || s.places[i].is(closing.Whole)
+	}
+	return would && s.m.copy.VersionsWant() != nil
+}
+
+// stepToBase fetches in one answer the few entries that a server which has caught up still lacks.
+// To go by the newest receipt, as a stand-in does, would leave a gap, and the shard would wait for three round trips or more.
+func (f *filler) stepToBase(from fetch.Source) {
+	m := f.m
+	stretch := fetch.Stretch{To: m.epoch.Base, Floor: m.copy.Final().Index, Likely: m.copy.Head().Index, Own: m.copy, OneAnswer: true}
+	f.fetch.Entries(from, stretch, func(entries []*reference.Entry, _ bool) {
+		joins := len(entries) > 0 && m.copy.Has(entries[0].Before())
+		if joins {
+			m.splice(entries)
+		}
+		f.ended(joins)
+	})
+}

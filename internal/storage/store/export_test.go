@@ -1,0 +1,27 @@
+package store
+
+import (
+	"quayside.example/ledgerwatch/internal/storage/disk"
+	"quayside.example/ledgerwatch/trie"
+)
+
+// Downgrade has a store write what the programs of rules 4 did.
+func (s *Store) Downgrade() {
+	s.hasEarlierFormat = true
+	s.disk.Set([]byte{rowFormat}, []byte(earlierFormat))
+}
+
+// StaleHints returns how often a read has lacked a hint, or had a wrong one.
+func (c *Copy) StaleHints() uint64 { return c.stale.nodes + c.stale.records }
+
+// MisplaceNodes makes the hints in all branches wrong, as the disk's collector would.
+func (c *Copy) MisplaceNodes() {
+	for _, l := range c.loadSubtrees([]trie.Ref{c.stored.ref}, true) {
+		if l.Children != nil {
+			for i := range l.Children {
+				l.Children[i].Hint++
+			}
+			c.writeNode(l.ref.Place, l.Node, disk.Brief)
+		}
+	}
+}
