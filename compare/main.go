@@ -69,13 +69,13 @@ func main() {
 	flag.IntVar(&o.servers, "servers", 8, "Ledgerwatch's servers")
 	flag.IntVar(&o.shards, "shards", 64, "Ledgerwatch's shards")
 	// A delay shows what distance costs. Off by default, as etcd gets none. Set it to count Ledgerwatch's round trips, as in
-	// journal/two-hops.md. It gains no speed.
+	// journal/superseded/two-hops.md. It gains no speed.
 	flag.DurationVar(&o.rtt, "rtt", 0, "time added to each round trip between Ledgerwatch's firms, such as 2ms")
 	// As for `ledgerwatch-lab bench`: off so that runs compare with earlier ones, and on to check that no figure rests on warm caches. It
-	// gains no speed (journal/two-hops.md).
+	// gains no speed (journal/superseded/two-hops.md).
 	flag.BoolVar(&o.load.Shifting, "shifting", false, bench.ShiftingUsage)
 	// This shows the wait of a caller who shares no batch. Off by default, as it adds calls to the load. Turn it on to compare latency, as
-	// in journal/two-hops.md. It gains no speed.
+	// in journal/superseded/two-hops.md. It gains no speed.
 	flag.BoolVar(&o.lone, "lone", false, "also time a caller who makes one call after another, on a connection of its own")
 	flag.StringVar(&o.endpoints, "endpoints", "", "start nothing, and load these gateways or members of etcd: HOST:PORT,…")
 	flag.StringVar(&o.timeline, "timeline", "", "write a line of JSON for each second to this file")

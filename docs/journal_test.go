@@ -10,19 +10,28 @@ import (
 // mark is how an entry begins: its title, and then whether it still holds.
 var mark = regexp.MustCompile(`\A# .+\n\n> \*\*(Current\.\*\*|(Partly s|S)uperseded\*\* by \[.+\): \S)`)
 
+// journalFolder says where an entry belongs, by its name and its mark.
+func journalFolder(file, text string) string {
+	switch {
+	case strings.Contains(mark.FindString(text), "**Superseded**"):
+		return "journal/superseded/"
+	case strings.HasPrefix(file, "bug-"):
+		return "journal/bugs/"
+	}
+	return "journal/"
+}
+
 func TestJournalEntriesAreMarkedAndIndexed(t *testing.T) {
-	current, superseded, _ := strings.Cut(read(t, "journal/README.md"), "\n## Superseded entries\n")
 	eachFile(t, ".md", func(name, text string) {
 		dir, file := path.Split(name)
-		if dir != "journal/" || file == "README.md" {
+		if !strings.HasPrefix(dir, "journal/") || file == "README.md" {
 			return
 		}
-		index, part := current, "current"
-		if strings.Contains(mark.FindString(text), "**Superseded**") {
-			index, part = superseded, "superseded"
+		if folder := journalFolder(file, text); dir != folder {
+			t.Errorf("%s belongs in %s", name, folder)
 		}
-		if !strings.Contains(index, "\n- ["+file+"]("+file+")") {
-			t.Errorf("journal/README.md does not list %s among the %s entries", file, part)
+		if !strings.Contains(read(t, dir+"README.md"), "\n- ["+file+"]("+file+")") {
+			t.Errorf("%sREADME.md does not list %s", dir, file)
 		}
 		if !mark.MatchString(text) {
 			t.Errorf(`the third line of %s must be "> **Current.**", or "> **Superseded** by [x.md](x.md): why", or the same with "Partly superseded"`, name)

@@ -3,7 +3,7 @@
 > **Current.**
 
 **The problem.** In the second design the last firm's signature put an amendment in force, in the file. Any member that was started with that file spread it.
-So the checks before publishing needed a mark for "unpublished", and clients that were opened on an earlier version ([checks-before-publishing.md](checks-before-publishing.md)).
+So the checks before publishing needed a mark for "unpublished", and clients that were opened on an earlier version ([checks-before-publishing.md](superseded/checks-before-publishing.md)).
 
 **The choice.** In the third design a file's list of amendments has only certified ones. A fully signed amendment stays pending, and `charter publish` saves the certificate.
 A member can then be started with any file, and the mark and the special clients are gone. The cost is an order: a new server can start only after publishing.

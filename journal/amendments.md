@@ -1,6 +1,6 @@
 # Amending a charter
 
-> **Partly superseded** by [third-design.md](third-design.md): amendments stand, but the council orders them, and epochs have replaced moves. Its mark then: Partly superseded by [third-signature.md](third-signature.md) and [upgrades.md](upgrades.md): a move now takes a third signature, and the firms, their keys and the time limits can be amended.
+> **Partly superseded** by [third-design.md](third-design.md): amendments stand, but the council orders them, and epochs have replaced moves. Its mark then: Partly superseded by [third-signature.md](superseded/third-signature.md) and [upgrades.md](upgrades.md): a move now takes a third signature, and the firms, their keys and the time limits can be amended.
 
 ## The problem
 

@@ -42,7 +42,7 @@ With six servers at 47,500 calls a second, there were 14 repeated questions for 
 
 ## Can a false first answer always be proven?
 
-If a write overtakes it, the client cannot tell it from a true one, and hands in only a sample ([A1203](bug-a1203-answers-that-were-asked-again.md)). No simple rule was found that does better. None of these was built:
+If a write overtakes it, the client cannot tell it from a true one, and hands in only a sample ([A1203](bugs/bug-a1203-answers-that-were-asked-again.md)). No simple rule was found that does better. None of these was built:
 
 - *Hand in all.* That is 14 for 100 gets, each with a signature that three processes check. And a rogue can make every one of its answers such a one, by lagging, so some bound must remain.
 - *Pass over those on which two members agree.* That spares most honest ones. A rogue still lags alone, and uses up its own sample.
@@ -55,4 +55,4 @@ The lie reaches no caller, and gains its teller only a round trip's delay, which
 - *Ordered reads are a quarter of the servers' time.* Reads of one hot key share an entry, and often a write's. Most of the gain is in waits and bytes.
 - At first one failure still sent a key by the ordered path for 200 ms. With a slow disk 1% failed, and 14% were ordered. A failure after a repeat no longer does that.
 - At first a member did not step back across a checkpoint, which seemed rare. A lone busy shard takes 47 a second. Only 59% of its gets were direct, and the answers that clients handed in took a sixth of the leader's time.
-- A member could be made to step back a whole window of entries, which convicts it of a retreat. A review found that: [A1227](bug-a1227-answer-that-is-a-retreat.md).
+- A member could be made to step back a whole window of entries, which convicts it of a retreat. A review found that: [A1227](bugs/bug-a1227-answer-that-is-a-retreat.md).

@@ -1,6 +1,6 @@
 # A signed write applies at most once
 
-> **Partly superseded** by [third-design.md](third-design.md): sessions stand, as [reference-sessions.md](reference-sessions.md) has remade them. Its mark then: Partly superseded by [verify-then-act.md](verify-then-act.md): a client now signs a write anew only after a waiver. The table of sessions stands.
+> **Partly superseded** by [third-design.md](third-design.md): sessions stand, as [reference-sessions.md](reference-sessions.md) has remade them. Its mark then: Partly superseded by [verify-then-act.md](superseded/verify-then-act.md): a client now signs a write anew only after a waiver. The table of sessions stands.
 
 ## The problem
 

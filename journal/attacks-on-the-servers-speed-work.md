@@ -2,7 +2,7 @@
 
 > **Current.**
 
-The changes of [the-peaks-tail.md](the-peaks-tail.md) and [idle-servers.md](idle-servers.md) were read and attacked apart from their authors. Reading found [A1740](bug-a1740-halving-among-invented-versions.md).
+The changes of [the-peaks-tail.md](the-peaks-tail.md) and [idle-servers.md](idle-servers.md) were read and attacked apart from their authors. Reading found [A1740](bugs/bug-a1740-halving-among-invented-versions.md).
 All runs were on four cores of a very busy machine, so their times are rough.
 
 ## Pacing did not stall writes

@@ -19,7 +19,7 @@ The first would not work through etcd's API, and the second changes the entry of
 | Option | Why not |
 |---|---|
 | Let issuers break the sum, and find their transactions in the archive | The check would need all history, and not one export |
-| An account inside the prefix that goes negative, as in TigerBeetle | A listing of the accounts would then sum to 0. Hiding it would undo [the rule that no amount is hidden from a listing](bug-w1543-account-that-no-listing-shows.md) |
+| An account inside the prefix that goes negative, as in TigerBeetle | A listing of the accounts would then sum to 0. Hiding it would undo [the rule that no amount is hidden from a listing](bugs/bug-w1543-account-that-no-listing-shows.md) |
 | **A key outside the prefix, which each issue must also add to** | Chosen. It is an ordinary account, so history, exports and proofs work unchanged |
 
 The gateway adds that action itself. It could become the transaction's lowest key, to which an idempotency key belongs, and so a repeat across the amendment would have applied twice. A bit in the body leaves it out.

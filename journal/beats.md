@@ -7,7 +7,7 @@ of one that was busy with other work. *Quiet* is `--servers 24 --shards 2000 --d
 
 ## The problem
 
-Servers used 16 to 22 cores at every load, and we had put that down to what a seal costs ([when-to-seal.md](when-to-seal.md)).
+Servers used 16 to 22 cores at every load, and we had put that down to what a seal costs ([when-to-seal.md](superseded/when-to-seal.md)).
 Then we ran next to no load: at 4,000 operations a second, twelve servers still used 7.4 cores. At 800 a second for each server, the
 intended load, `perf record -g` showed what Go's own profiler cannot see:
 
@@ -37,7 +37,7 @@ answer then waited for the seal.
 | Small, 9,600 a second: µs an operation | 833, 870 | 497, 492 |
 | read median and p99, ms | 16, 27 | 19, 30 |
 | Small, 40,000 a second: µs | 253 | 239 |
-| Quiet, 80,000 a second (90bb033, with [cheaper-steps.md](cheaper-steps.md) and the client's beats): µs | 252, 253, 260 | 188, 188, 191 |
+| Quiet, 80,000 a second (90bb033, with [cheaper-steps.md](superseded/cheaper-steps.md) and the client's beats): µs | 252, 253, 260 | 188, 188, 191 |
 | p99, ms | 71, 95, 248 | 41, 42, 43 |
 | Quiet, 130,000 a second: µs | 167, 168, 172 | 148, 148, 152 |
 | p99, ms | 303, 370, 1,377 | 61, 61, 62 |

@@ -1,6 +1,6 @@
 # Checking from outside
 
-> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design. Its mark then: Partly superseded by [verify-then-act.md](verify-then-act.md): no lie is excused any more, [most allowances are gone](bug-t5-the-black-box-checks-allowances.md), and the findings before "the second design" are of mechanisms that have gone. The checker's other choices stand.
+> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design. Its mark then: Partly superseded by [verify-then-act.md](superseded/verify-then-act.md): no lie is excused any more, [most allowances are gone](superseded/bug-t5-the-black-box-checks-allowances.md), and the findings before "the second design" are of mechanisms that have gone. The checker's other choices stand.
 
 ## The problem
 
@@ -47,7 +47,7 @@ had lost power 20 to 35 s later. The scenario `interlude` repeats it on one mach
 paused 50 ms later. With 500 ms it passed. Such a stream can be founded only by agreement with the witness's
 own replica, which is no longer possible once the stream has ended and the shard has moved on. A dump of the witness at 6eed13a showed that: the stream
 was audited to its end and not founded, though the one that continued it was. 89fc321 let that one's agreement serve for its ancestors' receipts.
-Now an ended stream's are compared without it, and [the witness says that it cannot vouch for them](agreement.md).
+Now an ended stream's are compared without it, and [the witness says that it cannot vouch for them](superseded/agreement.md).
 
 **Receipts left the disk too soon.** A client had come to wait `grace` for a witness, but still deleted its files after `retention`, so a restart
 lost older receipts without a word. That was found by reading, and mended in fe61dd6. On the eight machines retention is two minutes, and every gateway
@@ -65,7 +65,7 @@ calls only after a server had said `Busy`, and otherwise sent the oldest first, 
 ended before the union had recovered. The audit fell further behind with each. At 1,000 a second they were half busy, and the first nine
 acts recovered in 0 to 7.4 s. On one machine, a server that had been cut off for 12 s spent 3.2 s of processor time on its return, against
 2.7 s for serving that long, and sent 16 MB of full forms. Verifying their signatures one at a time was 45% of its profile.
-[catching-up.md](catching-up.md) has what was done. **It is not cured.** One run each, with the same rate, seed and timetable:
+[catching-up.md](superseded/catching-up.md) has what was done. **It is not cured.** One run each, with the same rate, seed and timetable:
 
 | Commit | One machine, of 318 verdicts | Eight machines, of 45 |
 |---|---|---|

@@ -19,4 +19,4 @@ On four shared cores another firm's slowest put and get took 0.34 to 0.42 s toge
 | `Replies` | 2 MiB | 0.3 s |
 
 **Not tried.** The largest frames there are half of the limit. Frames that only councillors send are left out, and no client is the victim. `TestLongTheCostliestEvidenceFitsInMemory` has the costliest replay;
-the other kinds of evidence have no such case of their own. A replay is bounded in bytes, not in time ([A2071](bug-a2071-slow-proof-freezes-witnesses.md)).
+the other kinds of evidence have no such case of their own. A replay is bounded in bytes, not in time ([A2071](bugs/bug-a2071-slow-proof-freezes-witnesses.md)).

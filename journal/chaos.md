@@ -1,6 +1,6 @@
 # Chaos, and hostile input
 
-> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design. Its mark then: Partly superseded by [verify-then-act.md](verify-then-act.md) and [coming-back.md](coming-back.md): the findings before "On the second design" are of the first, and failover is now quicker. What a run is stands.
+> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design. Its mark then: Partly superseded by [verify-then-act.md](superseded/verify-then-act.md) and [coming-back.md](superseded/coming-back.md): the findings before "On the second design" are of the first, and failover is now quicker. What a run is stands.
 
 Figures are from a 32-core AMD EPYC virtual machine (128 GiB, one virtual disk) that was always busy with other work.
 
@@ -40,7 +40,7 @@ stayed suspected by one other, and a client's receipts were not confirmed. Nothi
 **`chaos --seed 36` then failed most times**, with or without moves. One follower is away, so only the other
 acknowledges the leader. The leader is wiped and catches up, and about a second later that follower is killed and wiped in turn,
 0.2 s before the first plea reaches it. Nobody could then bear the reply out. The schedule is unchanged: it is the server that
-said too soon that it had recovered. [testimony.md](testimony.md) has the cure.
+said too soon that it had recovered. [testimony.md](superseded/testimony.md) has the cure.
 
 Ten more runs of those two seeds, on a machine with a load above 150, twice let receipts expire unconfirmed for another reason. Once a
 witness that had just taken a seat needed a plea for every receipt; it was also pleading again for replies already borne out, which is
@@ -147,4 +147,4 @@ A rogue that its peers ignore or have displaced (`end-terms`, `zombie`) holds up
 evicted ([blackbox.md](blackbox.md)).
 
 `chaos --seed 2 --absence 5s` had a witness give up the last receipts of a leader that was down and had just lost its seat.
-No disk of that leader was lost, and every write was there. [receipts-after-moves.md](receipts-after-moves.md) has the cause and the mend.
+No disk of that leader was lost, and every write was there. [receipts-after-moves.md](superseded/receipts-after-moves.md) has the cause and the mend.

@@ -17,7 +17,7 @@ The third row flatters: watchers fill the machine, and servers then batch more. 
 *After* also has a cheaper main job, and `bench` now gives its process a processor more for each watcher, where all eight had shared eight with the load. Neither was timed apart.
 
 These watchers are Go clients. `compare -watchers 8` watches through gateways, and then the machine is full: beside 80,000 calls a second, the servers spent 8 to 12% more,
-the median write rose from 24 to 91 and 132 ms, and changes had a p99 of 452 and 913 ms. At 40,000 writes they met [H1320](bug-h1320-a-watcher-that-never-catches-up.md). Neither was run again after its mend.
+the median write rose from 24 to 91 and 132 ms, and changes had a p99 of 452 and 913 ms. At 40,000 writes they met [H1320](bugs/bug-h1320-a-watcher-that-never-catches-up.md). Neither was run again after its mend.
 
 ## Each change
 

@@ -1,6 +1,6 @@
 # Comparing with etcd, and with no accountability
 
-> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design. Its mark then: The gateway has since learnt to return the old value ([any-txn.md](any-txn.md)).
+> **Partly superseded** by [third-design.md](third-design.md): the approach was carried over, but the figures and the details of the protocol are of an earlier design. Its mark then: The gateway has since learnt to return the old value ([any-txn.md](superseded/any-txn.md)).
 
 Measurements are from a 32-core AMD EPYC virtual machine (128 GiB, one virtual disk) that was busy with other work. They show
 that the instruments work, and are not results.

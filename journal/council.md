@@ -85,4 +85,4 @@ Each change by itself, from one run each, so small differences may be noise:
 ## A rogue against the library
 
 `TestARogueCouncillorStopsNobody` has one councillor send each message of its library's twice: first with random fields changed, and signed anew. It also votes twice, and proposes blocks with any field changed.
-The others are restarted meanwhile, and none may end, give up a height or stop deciding. About 300 short runs and 20 long ones, some under the race detector, found nothing beyond [the twins](bug-c2060-twin-blocks.md).
+The others are restarted meanwhile, and none may end, give up a height or stop deciding. About 300 short runs and 20 long ones, some under the race detector, found nothing beyond [the twins](bugs/bug-c2060-twin-blocks.md).

@@ -6,7 +6,7 @@
 
 **The simulator.** With `--deals`, clients send transactions of 3 to 128 keys, with compared values, records and idempotency keys, and repeat them through any client of their firm.
 Storms add dead gateways, pauses of 13 s, leaps of up to 25 hours, and every kind of amendment. Each answer is held against the same transaction, run alone at its revision on the final ledgers.
-The comparing of values moved to package `comparing`, so that the real code runs. What package `client` does with histories is still left out. Of the first 200 seeds, four found [two bugs](bug-w3221-found-by-deals.md), and three found faults of the simulator.
+The comparing of values moved to package `comparing`, so that the real code runs. What package `client` does with histories is still left out. Of the first 200 seeds, four found [two bugs](bugs/bug-w3221-found-by-deals.md), and three found faults of the simulator.
 
 **From outside.** The scenarios `mixed-*` do the same on real processes, and every bank now holds "short" to its revision.
 

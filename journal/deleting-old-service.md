@@ -3,7 +3,7 @@
 > **Current.**
 
 **The problem.** At 63a61d31 the README listed thirteen bugs that showed only under rules 1 to 3, or beside an older program. The results of those rules define guilt, so they could not be mended.
-Each got a guard outside the ledger instead, and several guards caused bugs of their own ([H3363](bug-h3363-the-bound-on-blind-credits.md), [H3423](bug-h3423-what-chains-refuse.md)).
+Each got a guard outside the ledger instead, and several guards caused bugs of their own ([H3363](bugs/bug-h3363-the-bound-on-blind-credits.md), [H3423](bugs/bug-h3423-what-chains-refuse.md)).
 Now that calls are served only under rules 5, most of that code could never run.
 
 **The options.**

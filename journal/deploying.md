@@ -18,7 +18,7 @@ booted Debian 12 (`debootstrap`, systemd 252, Linux 6.1) in `qemu-system-x86_64`
 | `SIGKILL` | Restarted once, and trusted again |
 | `stop` of a server, `restart` of the gateway | Exit status 0, well within the time allowed |
 | Power off and on | All five came up by themselves, with the records |
-| An unknown or a missing line in the settings | Status 2, and no restart. It now restarts, since [a panic has that status too](bug-c8-no-restart-after-a-panic.md) |
+| An unknown or a missing line in the settings | Status 2, and no restart. It now restarts, since [a panic has that status too](bugs/bug-c8-no-restart-after-a-panic.md) |
 | A key file that is not there | Status 1, and restarts for ever. The unit's comment had said that no mistake in the settings would be tried again |
 | `data` outside `/var/lib/ledgerwatch/NAME` | **`read-only file system`**, though the example's comment sent the operator to choose a disk. With `ReadWritePaths=` it serves |
 
@@ -26,7 +26,7 @@ The units' settings were right, and only their comments and the guide changed. T
 
 The emulated machine took 12 s for those 200 writes, so it says nothing of speed. It also recovered badly. With no load, two minutes after a server had been
 away for half a minute, all four still suspected and cleared each other in turn, and after the reboot they took up to three minutes to settle. An earlier trial with
-25 s of writes had not settled when it was ended, over a minute later. We take that for the limit described in [catching-up.md](catching-up.md), met by processors
+25 s of writes had not settled when it was ended, over a minute later. We take that for the limit described in [catching-up.md](superseded/catching-up.md), met by processors
 that are too slow for a patience of 5 s, but did not confirm it.
 
 ## The dashboard

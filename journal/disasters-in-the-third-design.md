@@ -36,5 +36,5 @@ Ordering approvals in the log would have added a kind of decision. Letting counc
 
 ## Limits
 
-- A backup may give a base that is about a second behind its last acknowledged write: see [L641](bug-l641-base-behind-the-disks.md).
+- A backup may give a base that is about a second behind its last acknowledged write: see [L641](bugs/bug-l641-base-behind-the-disks.md).
 - Versions that an abandoned fill has brought stay on the disk until the copy is deleted.

@@ -20,4 +20,4 @@ An independent, model-run reading of the documents at 13fd760d found them. We me
 | The peak is carried, or broken | The README says that the target is missed, with the figures. H1560 is fixed |
 | An add with no floor | The guide now gives the Go client's default |
 | nginx refused large transactions | Mended: H2103 |
-| The cause `frozen` | It is in the API's description, [at the second try](bug-w3500-a-cause-that-was-not-described.md) |
+| The cause `frozen` | It is in the API's description, [at the second try](bugs/bug-w3500-a-cause-that-was-not-described.md) |

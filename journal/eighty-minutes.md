@@ -39,7 +39,7 @@ at a time, up to three minutes apart, and only four are kept. Keeping more is th
 
 ## Then a lost disk
 
-Wiped after 80 minutes at 03a5866, a server **never became whole**: after seven minutes it had 12 shards of 24, 1.2 GiB of memory, and was suspected. [refilling.md](refilling.md) has the cause and the mend, which came after the second run had begun,
+Wiped after 80 minutes at 03a5866, a server **never became whole**: after seven minutes it had 12 shards of 24, 1.2 GiB of memory, and was suspected. [refilling.md](superseded/refilling.md) has the cause and the mend, which came after the second run had begun,
 so we did not wipe that one. At dcdffb9 with 17d73d8 we stored as many keys beforehand, 3.4 million, and wiped two servers in turn under the same load. They were whole after **62 and 55 s**. That union had only minutes of log behind it, not an hour's.
 
 The load's own process held 2.9 GB at the end of the second run. It keeps every write and a histogram for each second, which by arithmetic is 0.5 GB. It also let garbage grow to four times that, and since 0ecfee6 only to 512 MiB. The run was not repeated.

@@ -3,7 +3,7 @@
 > **Current.**
 
 **The problem.** Past its deadline, every prepared shard asked every other, and repeated that within a second whether or not it was answered. Each step carries the whole body, and three members log it.
-One transaction on 55 shards so stopped a union for good ([H2001](bug-h2001-one-transaction-stops-the-union.md)). No rule had to change: who asks whom is outside the ledger.
+One transaction on 55 shards so stopped a union for good ([H2001](bugs/bug-h2001-one-transaction-stops-the-union.md)). No rule had to change: who asks whom is outside the ledger.
 
 ## What we do
 

@@ -10,7 +10,7 @@ Every figure is from one run, so only large effects count. No run that reported 
 Eight servers and 666 shards, at 400 calls a second on uniform keys, with a time-out of 1 s. All servers and councillors are killed, and seven firms start again. Later a second firm is killed, then a third, and after 16 s all return.
 These are kills, so no unsynced write was dropped.
 
-| | Before | With [H1041](bug-h1041-block-after-block.md) mended | And [H1042](bug-h1042-one-frame-for-each-sweep.md) |
+| | Before | With [H1041](bugs/bug-h1041-block-after-block.md) mended | And [H1042](bugs/bug-h1042-one-frame-for-each-sweep.md) |
 |---|---|---|---|
 | From the start until no call fails | 5 s | Not run | 2 s |
 | From the return until no call fails | Not in 18 s | 4 s | 2.3 s |
@@ -25,7 +25,7 @@ Five servers and 40 shards, at 1,000 calls a second. One server, which also lead
 
 | | p99 |
 |---|---|
-| Before [H1040](bug-h1040-slow-server-keeps-its-seats.md) was mended, on two cores | 25 ms, and then 180 ms or so for all 29 s. 52% of reads were direct |
+| Before [H1040](bugs/bug-h1040-slow-server-keeps-its-seats.md) was mended, on two cores | 25 ms, and then 180 ms or so for all 29 s. 52% of reads were direct |
 | After | 19 ms, then 180 ms. It is replaced after 8 s, with a longest wait of 0.7 s. From then on under 30 ms. 65% were direct |
 | Its link is cut for 0.3 s in every 1.3 instead, on two cores | About 30 ms, then 344 ms in the first second, and then 25 to 80 ms |
 

@@ -28,7 +28,7 @@ Servers shorten their batches until the machine is 70% full, whatever the load. 
 | Three rounds, unless the session has over 128 calls under way or the account has no room | A quarter of a lone payment's time, by count. At 5,000 a second, see below |
 | Only its wait for room counts towards shedding a payment. One that had waited out a change of epoch was shed at its account, which then shed eagerly for five seconds | Not timed alone. We take it for the gain in the stall below |
 | A large frame's signatures are checked together outside sweeps too | Not timed alone. In an overload most frames come that way |
-| [Reports are asked for a few at a time](bug-h1340-all-reports-at-once.md), and [an excess waits at a gate](bug-h1341-overload-among-many-accounts.md) | See those entries |
+| [Reports are asked for a few at a time](bugs/bug-h1340-all-reports-at-once.md), and [an excess waits at a gate](bugs/bug-h1341-overload-among-many-accounts.md) | See those entries |
 | The lab's `--rtt` uses a few pumps, and no goroutines for each connection. **This is the yardstick, and not the product** | Its process took 935 µs for a payment, and now takes 750 to 800. With no `--rtt` it took 500 |
 
 All of them against none, alternately, by [the manual's commands](../docs/performance.md#payments). The host was busy, and each run's figures follow how long our processors waited for it.

@@ -22,7 +22,7 @@ We ran two of the tests 15 times each, on three cores that also ran one or two s
 
 Gateways ask one server for evidence each second, and the silent rogue has its turn, which by our reading explains the first figure. We found no timer of several seconds on that path.
 A stall of the shared disk or host would break either limit, but that is a guess. The simulator holds the same lie to 5 s on its own clock, in `TestAMemberThatLiesInADirectReadIsProvenWithinFiveSeconds`.
-The third failure, an audit with no excerpt, was not tried again. [H902](bug-h902-witness-makes-up-for-a-pause.md) remains only its likely cause.
+The third failure, an audit with no excerpt, was not tried again. [H902](bugs/bug-h902-witness-makes-up-for-a-pause.md) remains only its likely cause.
 
 ## K42: two searches, and the auditor's lines
 

@@ -20,7 +20,7 @@ The first two runs left two more.
 6. **Is the miss at that shape ours, or that of these machines' network?** It takes over a core of each machine, and a bare TCP handshake took 11 ms under the load. Twice the machines would tell.
 7. **The fifth is still open,** as 1,000 idle servers filled the 120 cores. It needs those 48 machines too.
 
-The first long run left [H1287](bug-h1286-h1287-no-room-at-the-full-shape.md), which one machine does not show. There a frozen firm holds calls up for 0.8 to 1.4 s, and a server with the intended load is home 8 s after two minutes away.
+The first long run left [H1287](bugs/bug-h1286-h1287-no-room-at-the-full-shape.md), which one machine does not show. There a frozen firm holds calls up for 0.8 to 1.4 s, and a server with the intended load is home 8 s after two minutes away.
 
 8. **At that shape, which step of a change of epoch takes the seconds, and what does a returning firm wait for?** A build that logs each step can tell, on the same 24 machines and eight of four cores for Go clients.
 
@@ -36,10 +36,10 @@ Since then H1286 has been [mended on one machine](refusing-at-once.md), and `bla
 
 | Bug | Found by |
 |---|---|
-| [An outage had every server call every other](bug-h1280-an-outage-that-all-look-into.md) | Reading |
-| [Polls used up a firm's allowance](bug-h1281-polls-crowd-out-proposals.md) | Arithmetic |
-| [A shard whose candidates were all down waited](bug-h1283-every-candidate-down.md) | 1,000 servers |
-| The council stalled when 300 returned: [large blocks](bug-h1282-blocks-too-large-for-a-round.md), [repeated polls](bug-h1284-polls-that-bury-a-councillor.md), and above all [one lock](bug-h1285-the-log-behind-a-thousand-servers.md) | 1,000 servers |
+| [An outage had every server call every other](bugs/bug-h1280-an-outage-that-all-look-into.md) | Reading |
+| [Polls used up a firm's allowance](bugs/bug-h1281-polls-crowd-out-proposals.md) | Arithmetic |
+| [A shard whose candidates were all down waited](bugs/bug-h1283-every-candidate-down.md) | 1,000 servers |
+| The council stalled when 300 returned: [large blocks](bugs/bug-h1282-blocks-too-large-for-a-round.md), [repeated polls](bugs/bug-h1284-polls-that-bury-a-councillor.md), and above all [one lock](bugs/bug-h1285-the-log-behind-a-thousand-servers.md) | 1,000 servers |
 
 The same outage was played after each of those last three mends. About 2,000 shards had lost two members, and were stopped in any case.
 
@@ -135,7 +135,7 @@ An earlier try gave no verdict. We started the check six minutes into the gatewa
 
 ## Failures, in earlier runs
 
-The first long run, at commit 82ecd663, was the worst, and [had two collapses](bug-h1286-h1287-no-room-at-the-full-shape.md). An idle server then used 2.9% of a core.
+The first long run, at commit 82ecd663, was the worst, and [had two collapses](bugs/bug-h1286-h1287-no-room-at-the-full-shape.md). An idle server then used 2.9% of a core.
 Its last two rows used `bench --shifting --mix 20,50,15,15 --keys 10000 --duration 35s --timeout 30s --read-all`.
 
 | Calls a second | Trouble | Result |

@@ -77,7 +77,7 @@ figures in one column can be compared. Each gateway served 3,750 operations a se
 | d578cfe, and a server of our own | | 81, 87 | 110; 1,427 | |
 | 3c65a3b, and dozing (dropped) | | 79, 86 | 80; 382 | |
 | 7d7ddb6, and beats instead | | 77, 82 | 77; 713 | |
-| 1389fda, with [the client's changes](client-cost.md) | | | | 65 |
+| 1389fda, with [the client's changes](superseded/client-cost.md) | | | | 65 |
 
 In the two middle columns every gateway had one processor. The first two count six idle gateways as well.
 

@@ -43,7 +43,7 @@ Nothing else ran on them, but their hosts were shared: only figures in one row c
 - **Pacing the callers** did save 6% of the gateway's time. But a request that was read at one batch often missed it and left with the next. On a quiet 32-core machine, once each, the
   wait was 8.6 / 19 with it and 7.4 / 12 without at 6,400 a second, and 15.2 / 37 and 13.3 / 24 at 30,000. It also needed a way for a stalled reply to hurry the reader, and a method of the client's.
 - **The timer** was tried on three more machines, with the same result or too much noise to tell.
-- **Writing ahead** had shown a gain in a script with files five times as large as these runs made ([client-cost.md](client-cost.md)). It may yet matter where a very busy gateway shares a server's disk.
+- **Writing ahead** had shown a gain in a script with files five times as large as these runs made ([client-cost.md](superseded/client-cost.md)). It may yet matter where a very busy gateway shares a server's disk.
 - **One processor for a quiet server** stays. An idle server used 0.58, 0.91 and 0.94% of a core with it on three machines, and 0.75, 1.25 and 1.31% without.
 
 ## grpc-go again

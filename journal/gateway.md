@@ -1,6 +1,6 @@
 # The gateway
 
-> **Partly superseded** by [any-txn.md](any-txn.md): `prev_kv` and every Txn on one key now work, and Node's callers get another code for an unknown outcome.
+> **Partly superseded** by [any-txn.md](superseded/any-txn.md): `prev_kv` and every Txn on one key now work, and Node's callers get another code for an unknown outcome.
 
 ## The problem
 

@@ -4,7 +4,7 @@
 
 ## The problem
 
-A key that payments always held was read under a lock ([K6](bug-k6-get-amid-adds.md)), since revisions were not in order of time. While that lock waited, each new payment there was aborted.
+A key that payments always held was read under a lock ([K6](bugs/bug-k6-get-amid-adds.md)), since revisions were not in order of time. While that lock waited, each new payment there was aborted.
 With no fault, four firms 40 ms apart made 100 payments a second among six accounts, and 20 gets of them. Up to a tenth of the payments failed.
 
 ## Options

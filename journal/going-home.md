@@ -1,6 +1,6 @@
 # Shards go home a few at a time
 
-> **Current.** [H1265](bug-h1265-late-answers-taken-for-a-queue.md) was mended later.
+> **Current.** [H1265](bugs/bug-h1265-late-answers-taken-for-a-queue.md) was mended later.
 
 ## The problem
 

@@ -12,7 +12,7 @@ Somebody who wrote none of the store ran `blackbox` on new seeds, on 30 cores of
 
 Every other row held, but for 18 and 50, which need separate machines.
 
-**Row 63** is [H1502](bug-h1502-a-wide-transaction-starves.md). The transaction on all accounts was still refused 17 to 19 s after the rogue gateway's death. With the first seed, each of the 47 accounts took part in a new payment within 8 s of it.
+**Row 63** is [H1502](bugs/bug-h1502-a-wide-transaction-starves.md). The transaction on all accounts was still refused 17 to 19 s after the rogue gateway's death. With the first seed, each of the 47 accounts took part in a new payment within 8 s of it.
 Under the same check, 05762c7a's programs broke the row in two runs of four. With the banks' STM payments taken out, one run of e0351e06 passed in about 6 s.
 The judge is lenient here: it accepts a success that comes after its 10 s, and one of those passes of 05762c7a took about 17.
 

@@ -3,7 +3,7 @@
 > **Current.** Rules 4, protocol 7.
 
 **The problem.** A `recover` with a base needs no old member, since all three may be gone. But the firms cannot tell gone from cut off, and a signed file can be published late.
-So it emptied a shard that served ([L197](bug-l197-an-abandoned-recover.md)), and members that were cut off went on answering beside the new era ([W33](bug-w33-a-mistaken-recover.md)). Both had been [argued to have no fix](old-attacks.md), because each needs a timer.
+So it emptied a shard that served ([L197](bugs/bug-l197-an-abandoned-recover.md)), and members that were cut off went on answering beside the new era ([W33](bugs/bug-w33-a-mistaken-recover.md)). Both had been [argued to have no fix](old-attacks.md), because each needs a timer.
 
 ## The design
 
@@ -19,7 +19,7 @@ The wait ends early if the old members are known to be helpless:
 | They have signed | Wait |
 |---|---|
 | Two that they have lost their disks, and the third is not heard to have the records | None |
-| The same, and the third says that it has | 3 s. If it has more than the base, [until it is evicted or long silent](bug-l2740-a-lone-member-overrun.md) |
+| The same, and the third says that it has | 3 s. If it has more than the base, [until it is evicted or long silent](bugs/bug-l2740-a-lone-member-overrun.md) |
 | Two that they have stopped, and none has last said that it has its disk and the records | 3 s |
 
 A member whose key is lost signs nothing. Its new key speaks for it, if that was started on the old one's disk or backup. Without this, a restore with lost keys waited ten minutes beside three sound backups.
@@ -48,7 +48,7 @@ A lone member cannot close. But the named servers sign nothing while it says tha
 ## What it costs
 
 - With four councillors of eight out of reach, every shard stops after the lease, ten minutes by default. Before, shards with three working members went on for ever. With three down nothing changes.
-- A server that was paused for over 2 s, or has lost all its peers, waits for five councillors at once ([L48](bug-l48-a-resumed-machine.md)).
+- A server that was paused for over 2 s, or has lost all its peers, waits for five councillors at once ([L48](bugs/bug-l48-a-resumed-machine.md)).
 - If two old members never answer, a `recover` with a base takes 10 min 38 s longer. The wait starts again if a named server restarts. Its hour is lengthened by one wait.
 - A rogue that is only drained can overtake a `recover` with true entries, a few at a time, until the firms evict it.
 - The gone servers take a second amendment to evict.

@@ -56,7 +56,7 @@ The first pair of runs had a starved host, and in both, one union failed calls b
 | Failed in that script | 324,013; 92,952; 51,115 | 271,389; 113,533; 165,199 |
 
 **The later build fails more calls as stopped shards return.** These are the failures in the worst second after a start, of 127,000, without the starved runs.
-The last column ran alone, with `calm 3 all-die 2 seven-start 8 second-dies 5 third-dies 5 start 7`, and has [the mends for pauses](bug-h1760-h1763-refused-after-a-pause.md). We suspect [the new refusals](refusing-at-once.md), but have not shown it.
+The last column ran alone, with `calm 3 all-die 2 seven-start 8 second-dies 5 third-dies 5 start 7`, and has [the mends for pauses](bugs/bug-h1760-h1763-refused-after-a-pause.md). We suspect [the new refusals](refusing-at-once.md), but have not shown it.
 
 | | 05762c7a | 00c30655 | 7c472667 |
 |---|---|---|---|

@@ -47,4 +47,4 @@ leave the council free.
 Seven rules that the code gained afterwards now have switches: `again-longer`, `glean-all`, `salvage-seconded`, `salvage-of-last`, `kept-two-words`, `kept-of-era` and `kept-leads`. Reserves need none.
 
 - The scenarios of a stranded member had been all but empty. A member could stop only by signing, which fetched the base first. It now has a step in which it stops without that, and old epochs keep their vouches.
-- The first rule for advice compared ledgers by length alone, and had an attack in 17 steps: a tail that a later epoch had abandoned was as long as the true ledger. The product had the same gap, which is [L1524](bug-l1524-l1525-two-gaps-in-the-checks-of-a-recover.md).
+- The first rule for advice compared ledgers by length alone, and had an attack in 17 steps: a tail that a later epoch had abandoned was as long as the true ledger. The product had the same gap, which is [L1524](bugs/bug-l1524-l1525-two-gaps-in-the-checks-of-a-recover.md).

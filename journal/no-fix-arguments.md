@@ -9,20 +9,20 @@ Verdicts that name a test were run in the simulator or a unit test, and not on r
 
 | Limit | The argument | Why it fails | Test |
 |---|---|---|---|
-| [K12](bug-k12-fork-of-seals.md), a fork of seals | A rogue can skip numbers | True of a fork that nobody sees. But a witness that is shown two seals of one number, over 128 apart, has seen one, so P3 demands a proof. The attempt gave it, and was undone for its traffic | `TestAForkOfOlderSealsIsProven` |
-| [W3300](bug-w3300-first-back-after-an-outage.md), slow clocks that are back first | Nothing shows them an outage | They know that they have restarted, and that enough firms are unheard to have agreed on a later time. They could wait, as for H3301. With three clocks 30 s slow, a later put's revision was 15 s lower, after no long outage | Since fixed: `TestServersThatAreBackFirstBackdateNoWrite` |
-| L3000, [most clocks ahead](the-unions-time.md) before rules 4 | It looks like an outage | It does, but no rule obliges a leader to leap after an outage either. It could refuse until the switch of rules. Clocks that were a day ahead for 3 s let a repeat pay twice. Under rules 4 it paid once | Since fixed in part: `TestFastClocksLetNoRepeatApplyUnderEarlierRules` |
-| [W185](bug-w185-a-version-repeats.md), across the switch to rules 4 | None was given | The charter shows that the restore came first, so the refusal can go on. A guard on a lost version held for another value | Since fixed: `TestNoVersionIsComparedAfterARestoreUnderEarlierRules` |
-| [W2743](bug-w2743-a-lost-keys-version.md), the guard | To refuse it is to refuse all such guards for good | That is a cost, which W185's fix pays under earlier rules. That the number itself must repeat stands | Since fixed: `TestNoGuardHoldsOnTheVersionOfAKeyThatARestoreHasLostWhole` |
+| [K12](bugs/bug-k12-fork-of-seals.md), a fork of seals | A rogue can skip numbers | True of a fork that nobody sees. But a witness that is shown two seals of one number, over 128 apart, has seen one, so P3 demands a proof. The attempt gave it, and was undone for its traffic | `TestAForkOfOlderSealsIsProven` |
+| [W3300](superseded/bug-w3300-first-back-after-an-outage.md), slow clocks that are back first | Nothing shows them an outage | They know that they have restarted, and that enough firms are unheard to have agreed on a later time. They could wait, as for H3301. With three clocks 30 s slow, a later put's revision was 15 s lower, after no long outage | Since fixed: `TestServersThatAreBackFirstBackdateNoWrite` |
+| L3000, [most clocks ahead](superseded/the-unions-time.md) before rules 4 | It looks like an outage | It does, but no rule obliges a leader to leap after an outage either. It could refuse until the switch of rules. Clocks that were a day ahead for 3 s let a repeat pay twice. Under rules 4 it paid once | Since fixed in part: `TestFastClocksLetNoRepeatApplyUnderEarlierRules` |
+| [W185](bugs/bug-w185-a-version-repeats.md), across the switch to rules 4 | None was given | The charter shows that the restore came first, so the refusal can go on. A guard on a lost version held for another value | Since fixed: `TestNoVersionIsComparedAfterARestoreUnderEarlierRules` |
+| [W2743](bugs/bug-w2743-a-lost-keys-version.md), the guard | To refuse it is to refuse all such guards for good | That is a cost, which W185's fix pays under earlier rules. That the number itself must repeat stands | Since fixed: `TestNoGuardHoldsOnTheVersionOfAKeyThatARestoreHasLostWhole` |
 
 ## They stood
 
 | Limit | What was tried against it |
 |---|---|
 | K12, with skipped numbers | Demanding the missing links. An honest server that has lost its disk cannot give them either |
-| [K13](bug-k13-censor-leaves-no-evidence.md), K16 | The rogue is the honest program behind a filter, whatever the protocol. An old charter looks like a late amendment, and `publish` waits until all servers that answer have the new one |
-| [K14](bug-k14-councillor-that-votes-twice.md) | A restarted councillor could ask a quorum for their rounds, and vote for no block until a later one. Its innocence would then rest on their word, which P4 forbids |
-| [L48](bug-l48-a-resumed-machine.md), P16 | Asking the council at each call would mend both. They stand only as long as three working members are promised to need no council. Each takes two faulty members |
+| [K13](bugs/bug-k13-censor-leaves-no-evidence.md), K16 | The rogue is the honest program behind a filter, whatever the protocol. An old charter looks like a late amendment, and `publish` waits until all servers that answer have the new one |
+| [K14](bugs/bug-k14-councillor-that-votes-twice.md) | A restarted councillor could ask a quorum for their rounds, and vote for no block until a later one. Its innocence would then rest on their word, which P4 forbids |
+| [L48](bugs/bug-l48-a-resumed-machine.md), P16 | Asking the council at each call would mend both. They stand only as long as three working members are promised to need no council. Each takes two faulty members |
 | Most clocks ahead, under rules 4 | Timers can show that there was no outage, but not that slow clocks were not set right |
 | H3301, and a client's clock that goes back a week | Each is a refusal, and the price of a fix |
 | K8, A400 | A rogue can sign the very bytes of an honest server that was resumed, or lost its disk |

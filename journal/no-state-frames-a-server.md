@@ -1,6 +1,6 @@
 # No invented state frames a server
 
-> **Current.** It closes [A1542](bug-a1542-states-that-no-ledger-gives.md).
+> **Current.** It closes [A1542](bugs/bug-a1542-states-that-no-ledger-gives.md).
 
 ## The problem
 

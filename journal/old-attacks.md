@@ -8,8 +8,8 @@ Someone who wrote none of the third design went through them, mostly by the jour
 **How.** The simulator's storms never go beyond the promise, and seldom reach a sequence of five steps. Real processes cannot be stopped at an exact step, or resumed with their memory.
 So the simulator has a stage on which a script says what happens. A snapshot of memory is the same server from a second run of the same seed. All the scripts take about 6 s on four cores.
 
-**What it found,** none of which 1,800 random seeds had: [L560](bug-l560-evicted-survivor.md), [L561](bug-l561-own-entries-set-aside.md), [L562](bug-l562-advice-without-the-last-copy.md),
-[L563](bug-l563-last-records-outside-the-home.md), [L564](bug-l564-scattered-ledger.md) and [A560](bug-a560-fork-forgotten-at-a-restart.md). The rule for closing held. Each loss was of writes that were still on some disk, and that nothing put together.
+**What it found,** none of which 1,800 random seeds had: [L560](bugs/bug-l560-evicted-survivor.md), [L561](bugs/bug-l561-own-entries-set-aside.md), [L562](bugs/bug-l562-advice-without-the-last-copy.md),
+[L563](bugs/bug-l563-last-records-outside-the-home.md), [L564](bugs/bug-l564-scattered-ledger.md) and [A560](bugs/bug-a560-fork-forgotten-at-a-restart.md). The rule for closing held. Each loss was of writes that were still on some disk, and that nothing put together.
 
 **Do the scripts bite?** Six defences were taken out in turn. Five scripts failed at once. In the sixth the revoked client never asked for the proof, so it was rewritten.
 

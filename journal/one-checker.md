@@ -1,6 +1,6 @@
 # One checker from outside, for the third design
 
-> **Current.** A [review](replaced-tests.md#the-third-designs-checker) has since made it stricter.
+> **Current.** A [review](superseded/replaced-tests.md#the-third-designs-checker) has since made it stricter.
 
 **The problem.** There were two checkers: the repository's, and the reviewers'. Both excused what the third design promises never to do, and both had scenarios
 that a stand-in would quietly defeat.

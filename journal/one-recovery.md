@@ -47,8 +47,8 @@ The cost of that replacement weighed in the decision, besides the model.
 
 Today's procedure stays, and takes from the proposal what the model shows to stand alone:
 
-- **Only delivered data counts.** The model's `Product | Delivered` loses nothing and ends L61. [That file](bug-l61-a-receipt-without-records.md) has how it is built.
-- **A late disk needs no new councillors** ([H3445](bug-h3445-councillors-that-start-too-soon.md)).
+- **Only delivered data counts.** The model's `Product | Delivered` loses nothing and ends L61. [That file](bugs/bug-l61-a-receipt-without-records.md) has how it is built.
+- **A late disk needs no new councillors** ([H3445](bugs/bug-h3445-councillors-that-start-too-soon.md)).
 - **[An archive is a source](restoring-from-archives.md)** like a backup.
 
 The model is kind to today's procedure in one way: it is given the true lineage, which the product infers or asks the firms for.

@@ -3,7 +3,7 @@
 > **Current.** Any rules, protocol 7.
 
 **The problem.** The commands ranked disks by checked receipts, from every server. The servers that a `recover` names went by indexes in the reports of the shard's candidates.
-Each mend added a case to the second ranking, and left a hole: [L2740](bug-l2740-a-lone-member-overrun.md), [L2960](bug-l2960-a-stand-in-overrun.md), [L3020](bug-l3020-a-shorter-branch-overrun.md), [L3021](bug-l3021-an-earlier-eras-backup-overrun.md) and [L3022](bug-l3022-a-drained-servers-disk-overrun.md).
+Each mend added a case to the second ranking, and left a hole: [L2740](bugs/bug-l2740-a-lone-member-overrun.md), [L2960](bugs/bug-l2960-a-stand-in-overrun.md), [L3020](bugs/bug-l3020-a-shorter-branch-overrun.md), [L3021](bugs/bug-l3021-an-earlier-eras-backup-overrun.md) and [L3022](bugs/bug-l3022-a-drained-servers-disk-overrun.md).
 
 **The invariant.** A named server signs or proposes an era only while the commands would publish its `recover`, were they given no `--gone` for a server that answers.
 
@@ -30,10 +30,10 @@ So a restore cannot wait for ever among honest servers: whatever holds it up eit
 
 - A restore begins up to 3.5 s later, if some server is down.
 - Any rogue server can hold a restore up, where it had to be a candidate. `status` names it, and a proof or an eviction ends that (`TestNoRogueHoldsARestoreUpOnceItIsEvicted`).
-  No time-out can, as [L61](bug-l61-a-receipt-without-records.md) argues. A server that is stuck in starting holds it up too, until it is stopped.
+  No time-out can, as [L61](bugs/bug-l61-a-receipt-without-records.md) argues. A server that is stuck in starting holds it up too, until it is stopped.
 - If a signed proposal reaches the council after the first server has fetched more, that copy freezes. A second `recover` then begins from it, and loses nothing.
 
-**What remains.** A disk that starts after the last round has asked it is too late. That round [follows the council's decision](bug-l3323-a-proposal-that-cannot-be-recalled.md). Its copy freezes, and `status` says so. A first server that runs 13fd760d takes no census.
+**What remains.** A disk that starts after the last round has asked it is too late. That round [follows the council's decision](bugs/bug-l3323-a-proposal-that-cannot-be-recalled.md). Its copy freezes, and `status` says so. A first server that runs 13fd760d takes no census.
 
 **Tests.** `TestSequencesOfDisastersOverrunNoDiskThatTurnsUp` drains servers, and starts backups and disks of any age before or after a restore is signed. Over ten of its first 66 seeds lost a write before, and none of 606 does now.
 `TestABetterDiskOvertakesARestoreThatIsSigned` fails without point 5. On real processes, 2,000 shards were restored twice in a row, and a drained server that ran 13fd760d held a restore up.

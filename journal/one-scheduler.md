@@ -8,9 +8,9 @@ Most of what controlled the flow of calls took delay for its signal, and some of
 
 - A server had two schedulers: an admission queue for clients' calls, and turns for other servers' frames. The first took 2,048 calls in each batch, so next to nothing waited there.
 - Steps that release locks queued like new work. Calls carried no deadline. `Busy` had no reason, so a wait for the time halved a window.
-- A client could not tell a slow way from a queue ([H1265](bug-h1265-late-answers-taken-for-a-queue.md)). It had three guesses: the quickest answer, a steady delay, and an overdraft.
+- A client could not tell a slow way from a queue ([H1265](bugs/bug-h1265-late-answers-taken-for-a-queue.md)). It had three guesses: the quickest answer, a steady delay, and an overdraft.
 - A direct get that was late took the ordered path, though that needs the same three servers, and its slow member was then avoided for up to 30 s.
-- In an overload the oldest calls were shed, so those refusals came after a quarter of the time-out ([H3242](bug-h3242-late-refusals.md)).
+- In an overload the oldest calls were shed, so those refusals came after a quarter of the time-out ([H3242](bugs/bug-h3242-late-refusals.md)).
 - Work took no time in the simulator, which could thus show none of this.
 
 ## What was built
@@ -59,7 +59,7 @@ In the simulator, where four servers carry 2,100 calls a second and calls have 5
 | A floor of 256 in weight, or of 2,048 | Four servers on one core, offered 18,000 a second, served 12,771 and 15,618 with the first, and 16,536 and 15,767 with the second. The old code served 14,965, 12,095 and 17,404 on that crowded machine. In the simulator 256 served 17% more than 64, and doubled the other firm's waits |
 | A fixed 4 ms of calls for each firm | In the simulator the other firm's p99 fell from 562 to 169 ms, but a flood was served 26% less |
 | Without credit, a target of what answers took with it | `blackbox -only surge` left 34,316 calls in doubt, and passed once that was deleted. These are single runs, and the old code left 15,273 on the same crowded cores |
-| Foreseeing a shard's wait by its present rate, after a quarter of the time-out | A mild overload's refusals had a p99 of 0.8 s, and not 3.3. But 1,442 to 1,659 calls were refused in [H1503](bug-h1503-h1821-refusals-after-an-outage.md)'s slow spell, which looks the same until it ends |
+| Foreseeing a shard's wait by its present rate, after a quarter of the time-out | A mild overload's refusals had a p99 of 0.8 s, and not 3.3. But 1,442 to 1,659 calls were refused in [H1503](bugs/bug-h1503-h1821-refusals-after-an-outage.md)'s slow spell, which looks the same until it ends |
 | Forgetting a backlog's late calls whenever its queue empties | No test noticed |
 
 ## H3404 is still open

@@ -96,8 +96,8 @@ Each p99 follows how much time the host withheld, so only the tenth less process
 
 | Attempt | Result | |
 |---|---|---|
-| Tables of frequent signers' keys, with one inversion for a batch (f03aab1) | In a loop, 21 µs against 32 for one signature, but 17 against 19 in a batch of eight. Side by side, 1 to 2% | Removed, for the [second time](when-to-seal.md#other-attempts-on-the-cost-of-a-frame) |
-| A profile-guided build, from four servers' profiles | Side by side, 6 to 8% **slower**, on all three machines and both ways round | Not committed, for the [second time](cheaper-steps.md) |
+| Tables of frequent signers' keys, with one inversion for a batch (f03aab1) | In a loop, 21 µs against 32 for one signature, but 17 against 19 in a batch of eight. Side by side, 1 to 2% | Removed, for the [second time](superseded/when-to-seal.md#other-attempts-on-the-cost-of-a-frame) |
+| A profile-guided build, from four servers' profiles | Side by side, 6 to 8% **slower**, on all three machines and both ways round | Not committed, for the [second time](superseded/cheaper-steps.md) |
 | Delaying TCP's acknowledgements on swept connections (038161d) | A tenth fewer packets. Three runs in turn showed 4% and a better tail; two more, and side by side, nothing | Removed |
 | Huge pages for the heap (038161d) | Side by side, 2 to 4% | Removed. It reads `/proc/self/maps` again and again |
 | `GOGC=300` | Nothing | |
@@ -116,10 +116,10 @@ Each was to go unless it showed a gain in alternating runs on a quiet machine.
 | Socket calls that bypass the scheduler; a gateway's processors that follow its load; one processor for a quiet server | [gateway-pipeline.md](gateway-pipeline.md#each-trick-on-and-off) | Kept |
 | Pacing callers, ballast, writing ahead, the kernel's timer | The same table | Removed |
 | Sockets that wake nobody between sweeps | [beats.md](beats.md) and [below](#three-tricks-switched-off), as part of sweeping and never alone: less processor time, and no shorter wait | Kept |
-| Writing from the sender's goroutine; at most four processors for a server | **Neither showed a gain** [below](#three-tricks-switched-off). The first had one [on a busy machine](when-to-seal.md#other-attempts-on-the-cost-of-a-frame) only | Still there, against that rule |
+| Writing from the sender's goroutine; at most four processors for a server | **Neither showed a gain** [below](#three-tricks-switched-off). The first had one [on a busy machine](superseded/when-to-seal.md#other-attempts-on-the-cost-of-a-frame) only | Still there, against that rule |
 | Reading the machine's load | [batch-interval.md](batch-interval.md) | Kept |
 | One thread for a batch | Above | Kept |
-| Long intervals while catching up is starved, which was `hunger` | Its one good run was not repeated ([catching-up.md](catching-up.md)) | Removed in 781ee58 |
+| Long intervals while catching up is starved, which was `hunger` | Its one good run was not repeated ([catching-up.md](superseded/catching-up.md)) | Removed in 781ee58 |
 
 ### Three tricks switched off
 

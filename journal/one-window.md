@@ -4,7 +4,7 @@
 
 ## The problem
 
-`blackbox` broke promise 38 ([H920](bug-h920-a-flood-costs-other-firms.md)). Firms took turns only at a server's door, where nothing waited: a batch has room for 2,048 calls, and the
+`blackbox` broke promise 38 ([H920](bugs/bug-h920-a-flood-costs-other-firms.md)). Firms took turns only at a server's door, where nothing waited: a batch has room for 2,048 calls, and the
 next follows at once. Behind that a leader had one queue and put all of it in entries. So the real queue was at the followers, and a firm's share was whatever its clients kept in flight.
 A client had a window for each shard, which shrank by a third at any slow answer, whoever had made the queue. With 2,000 shards those windows bounded next to nothing.
 

@@ -3,7 +3,7 @@
 > **Current.**
 
 **The problem.** `charter succeed` sees all the manifests, and `adopt` sees one disk and a point. A disk that does not hold that point had to guess whether its writes lead there.
-It guessed by index, and by a mark that said "I have been described". Both guesses lost acknowledged writes ([L2241](bug-l2241-adopt-ignores-eras.md), [L2411](bug-l2411-described-leader-is-trimmed.md)).
+It guessed by index, and by a mark that said "I have been described". Both guesses lost acknowledged writes ([L2241](bugs/bug-l2241-adopt-ignores-eras.md), [L2411](bugs/bug-l2411-described-leader-is-trimmed.md)).
 In each, two runs leave the same disk and the same base, and only one loses a write. So something more must pass from the proposer to the disk.
 
 | Option | Verdict |

@@ -5,20 +5,20 @@
 ## The problem
 
 [The earlier rule](refusing-at-once.md) refused a call that would wait a second. Any refusal then cut that to a tenth, so that all calls were refused until the queue was gone.
-Whatever else left a queue needed an excuse, and seven places gave one. A slow spell had none: hence [H1503](bug-h1503-h1821-refusals-after-an-outage.md) and [H1561](bug-h1561-refusals-after-a-freeze.md).
+Whatever else left a queue needed an excuse, and seven places gave one. A slow spell had none: hence [H1503](bugs/bug-h1503-h1821-refusals-after-an-outage.md) and [H1561](bugs/bug-h1561-refusals-after-a-freeze.md).
 
 ## The rule
 
 A call waits for as long as its own time-out allows. [A backlog](../internal/window/backlog.go) counts each call that comes, whatever becomes of it, against the most that it has lately served.
 It keeps its queue short only once that is long and does not shrink: after half a second at three times that rate, and after five seconds at a demand that was carried before.
 
-Gone are the excuses, but for [one about silence](bug-h3240-a-pile-taken-for-a-flood.md), as are the memory of refusals and of callers' patience, and the overload that a line-up's shards shared.
+Gone are the excuses, but for [one about silence](bugs/bug-h3240-a-pile-taken-for-a-flood.md), as are the memory of refusals and of callers' patience, and the overload that a line-up's shards shared.
 
 ## What else was considered
 
 | | What happened |
 |---|---|
-| Deadlines alone | Rejected by argument. In a flood every answer would take most of its time-out, and 7 s of work drain in 21 s at two thirds of capacity. That breaks promise 52. It is the rule for [a gateway's own queue of HTTP calls](bug-h1560-refusals-fill-a-gateway.md) |
+| Deadlines alone | Rejected by argument. In a flood every answer would take most of its time-out, and 7 s of work drain in 21 s at two thirds of capacity. That breaks promise 52. It is the rule for [a gateway's own queue of HTTP calls](bugs/bug-h1560-refusals-fill-a-gateway.md) |
 | Each shard judges its own demand | A key that became popular while a pile drained looked like a flood. After an outage 4,676 calls failed, against 380 with the old rule. So the whole client's demand must have risen too: none failed |
 | A shard foresees a wait by its own rate | That is only the share which it last needed. It refused 342 calls of a test that could all be served. It now does so only once calls have really waited |
 | Each shard finds an overload alone, calls that were let in keep their places, and a Go program's wait for the client as HTTP's do | At the peak, on a host that withheld a quarter of its time, the median rose from 0.6 s to the time-out, and 1.4 million calls ran out of time. Thin shards find out too slowly. So an overload of the whole client now counts at each, and sheds calls after a quarter of their time |

@@ -109,7 +109,7 @@ The ordinary path is unchanged within the noise. The benchmark at the top, three
 
 Of the simulator's seeds 1 to 200 and 1,000,000 to 1,000,099, one failed, and still did at 06c9e73: 1,000,015, on P3. A rogue's pre-vote from a second
 history reached a server that had just lost its disk and did not yet know of its seat. That server dropped it unread, but the simulator
-counted whatever was delivered as accepted. [simulator.md](simulator.md) has the check that replaced that.
+counted whatever was delivered as accepted. [simulator.md](superseded/simulator.md) has the check that replaced that.
 
 ## What is still weak
 

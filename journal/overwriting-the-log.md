@@ -58,7 +58,7 @@ finish, so torn writes rest on the simulated disk.
 ## In a union
 
 `up --servers 24 --shards 2000` and `bench --dir DIR --rate 40000 --duration 60s`, in turn, on a 32-core AMD EPYC virtual machine. The second commit also has
-[digests-once.md](digests-once.md) and smaller acknowledgements. The host withheld processors in the first two runs of the one and the first of the other.
+[digests-once.md](superseded/digests-once.md) and smaller acknowledgements. The host withheld processors in the first two runs of the one and the first of the other.
 
 | | 69583db | 658954d |
 |---|---|---|

@@ -9,7 +9,7 @@ do: compare only neighbouring rows, and take them as a floor.
 ## The problem
 
 At 190,000 operations a second that disk allows 1,740 bytes for each. With Pebble's log as the only one
-([one-log.md](one-log.md), last at 590adc6) we wrote 4,700, of which the three copies of the values are 650. A value went to the
+([one-log.md](superseded/one-log.md), last at 590adc6) we wrote 4,700, of which the three copies of the values are 650. A value went to the
 log, to a blob file and through compactions. A stream entry went to the log twice, to sort it by shard, and then the same way.
 The best of Pebble's options had cut that by a third, and was already in use.
 

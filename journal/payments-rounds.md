@@ -32,7 +32,7 @@ We had guessed that certificates, or the lists of undecided adds, were large. Ne
 With scripted steps of 40 ms, and 800 payments a second, each now takes three rounds (`TestManyPaymentsTakeAFourthRoundOnlyIfAnswersAreSlow`). That costs up to a tenth more bytes.
 
 **Opening the gate faster. Taken back.** The commit "Open the gate for transactions faster while they end quickly" gave up to four places for each quick payment. With scripted steps of 40 ms and a sudden 1,250 a second,
-the slowest payment took 220 ms and not 360. But [in an overload](bug-h1600-h1602-the-gate-for-payments.md) three runs of eight collapsed, against two of seven without it. That proves little, and the gain was not worth the doubt.
+the slowest payment took 220 ms and not 360. But [in an overload](bugs/bug-h1600-h1602-the-gate-for-payments.md) three runs of eight collapsed, against two of seven without it. That proves little, and the gain was not worth the doubt.
 
 Both against neither, alternately, on 32 cores. They were not timed apart, and the last commit was not timed.
 

@@ -3,7 +3,7 @@
 > **Current.** It describes the third design.
 
 **Problem.** A signed write must apply at most once, whoever keeps a copy. The second design had one table of sessions in every checkpoint, so the table needed a bound: eight sessions for a client.
-With nine gateways on one key, 43 of 600 writes had an unknown outcome ([H283](bug-h283-nine-writers-with-one-key.md)).
+With nine gateways on one key, 43 of 600 writes had an unknown outcome ([H283](superseded/bug-h283-nine-writers-with-one-key.md)).
 
 ## Sessions
 

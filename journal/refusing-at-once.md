@@ -4,7 +4,7 @@
 
 ## The problem
 
-[H1286](bug-h1286-h1287-no-room-at-the-full-shape.md): a gateway that fell behind answered 1% of its calls, while the servers were well. One machine shows it, with the gateway pinned to a core:
+[H1286](bugs/bug-h1286-h1287-no-room-at-the-full-shape.md): a gateway that fell behind answered 1% of its calls, while the servers were well. One machine shows it, with the gateway pinned to a core:
 
     ledgerwatch-lab up --dir DIR --servers 96 --shards 2000
     compare -endpoints GATEWAY -connections 4 -shifting -keys 10000 -timeout 3s -duration 9s -rate 70000 -then 24000
@@ -67,7 +67,7 @@ After it, on a slower host, the starved union served 10,553 of 54,000, with a re
 ## Still open
 
 **H1561.** With a firm frozen at 16,000 a second, the last version refused 258, 261 and 2,849 calls in three runs of five. The old build refused none in three runs beside those.
-The three had a median write of 300 ms or more, and the others under 140, so the host may have left no room. [Later runs](bug-h1760-h1763-refused-after-a-pause.md) had the old build fail calls there too.
+The three had a median write of 300 ms or more, and the others under 140, so the host may have left no room. [Later runs](bugs/bug-h1760-h1763-refused-after-a-pause.md) had the old build fail calls there too.
 
 **H1560.** On one processor the backlog does not stay in the entrance. In the quiet runs refusals began only after three seconds, when the load's own line was nearly as long as its time-out. That line did not drain,
 and two thirds of the earlier rate was served. Our guess is that Go runs the connections' readers only when the client's goroutine rests, so that the entrance keeps emptying.

@@ -33,7 +33,7 @@ Every demand held. No payment, history or export failed, no watch ended, and no 
 | One at a time | 25 Mbit/s | 67 s | 6,640 | 0.8 s | 84, 79 | 441 | 54 |
 | All at once | 25 Mbit/s | 24 s | 3,505 | 1.6 s | 86, 83 | 224 | 32 |
 
-Each row is one run, and each rate is of ten seconds. An earlier set, before [payments were held](bug-h2062-payments-need-the-new-council.md), also met every demand. Its slowest payment took 3.2 s.
+Each row is one run, and each rate is of ten seconds. An earlier set, before [payments were held](bugs/bug-h2062-payments-need-the-new-council.md), also met every demand. Its slowest payment took 3.2 s.
 Its two runs of one at a time fell from 121 to 63 and from 116 to 90 a second. Builds and other tests shared its cores at times, and the fall did not repeat.
 
 **Not tried.** A fault during the change, a load near the union's peak, more firms, or gigabytes.

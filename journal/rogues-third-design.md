@@ -14,7 +14,7 @@
 Only the last was built.
 
 **Results,** on five firms and five shards under load, with four unions on four busy cores. Each provable lie reached every gateway as a proof in 0.5 to 2 s. No history failed the check. Three faults were found:
-[H440](bug-h440-leader-spoils-writes.md), [H441](bug-h441-feigned-stop.md) and [A442](bug-a442-stray-hides-the-other-side.md). The floods found [H443](bug-h443-large-reads-through-a-follower.md).
+[H440](bugs/bug-h440-leader-spoils-writes.md), [H441](bugs/bug-h441-feigned-stop.md) and [A442](bugs/bug-a442-stray-hides-the-other-side.md). The floods found [H443](bugs/bug-h443-large-reads-through-a-follower.md).
 
 **Wrong guesses.**
 

@@ -25,7 +25,7 @@ That probe is the *newest* call. Whichever copy of it is answered, all the other
 With the oldest as probe, the client could not tell a lost frame from a slow queue. That option, and a timer for each call, were rejected by argument and not built.
 
 Nobody vouches for a Busy, so it never refuses a write that has left. Only reads, and writes that still wait in the client, are shed:
-after a second of waiting while their shard is at work, and after a tenth of that once shedding has begun. The time of an outage does not count. [H720](bug-h720-writes-sent-only-to-expire.md) tells a slow shard from an outage.
+after a second of waiting while their shard is at work, and after a tenth of that once shedding has begun. The time of an outage does not count. [H720](bugs/bug-h720-writes-sent-only-to-expire.md) tells a slow shard from an outage.
 
 The window is for each shard, where the second design's was for each server. A shard now stalls when any member dies, and its calls would have filled the window of its leader's healthy shards.
 

@@ -1,6 +1,6 @@
 # Slow machines
 
-> **Current.** It replaces the rule in [H1040](bug-h1040-slow-server-keeps-its-seats.md).
+> **Current.** It replaces the rule in [H1040](bugs/bug-h1040-slow-server-keeps-its-seats.md).
 
 ## The problem
 

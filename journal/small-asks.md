@@ -20,7 +20,7 @@ Each firm had its share of a server's requests, replay and disk reads. A fresh c
 | Answers from memory | Drop them once a firm has had so many bytes | Only for gossip. A rogue can have an honest firm's members relay its challenges, and so could use up that firm's bytes, and have an honest server suspected. |
 | | **Each keeps its turn for one batch** | Chosen. Nothing is lost, and the firms already take turns. |
 | Values | Weigh a read as if it found a MiB | Dropped on paper. Nearly all find a few hundred bytes. |
-| | **A batch has 64 MiB for a firm, and its clients ask for the rest** | Chosen. They already did for a value that was missing, and a connection's queue dropped as much before. Relayed calls have a bound of their own, or a client could make an honest leader seem to withhold a value. With a limit on memory a firm [now has less](bug-c31-values-beyond-the-limit-on-memory.md). |
+| | **A batch has 64 MiB for a firm, and its clients ask for the rest** | Chosen. They already did for a value that was missing, and a connection's queue dropped as much before. Relayed calls have a bound of their own, or a client could make an honest leader seem to withhold a value. With a limit on memory a firm [now has less](superseded/bug-c31-values-beyond-the-limit-on-memory.md). |
 | Decoding | Charge its time to the firm | Dropped on paper. On a full machine every frame seems slow, and honest firms would be held back just when they must not be. |
 | | **A firm decodes only so many frames at once, and a parcel has at most 4,096 items** | Chosen. No honest parcel ever had more. |
 

@@ -43,7 +43,7 @@ Those add up to about 2 of the 5 µs. We did not find the rest, which is within 
 | A gateway | 0.8, 0.8, 0.7 | 1.2, 1.0, 1.1 |
 
 Forgetting transactions was profiled once, with 32 shards, 20,000 accounts and 1,000 payments a second, from second 38. `forget` took 3.9% of the servers' time, choosing whom to ask for reports 1.3%, and taking reports 0.3%.
-What grows by the square of the shards is [the number of reports](bug-h1340-all-reports-at-once.md), since each pair that has met needs one. Only other rules can change that.
+What grows by the square of the shards is [the number of reports](bugs/bug-h1340-all-reports-at-once.md), since each pair that has met needs one. Only other rules can change that.
 
 ## What runs long
 

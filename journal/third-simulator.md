@@ -19,9 +19,9 @@ The third design needs no excuse, so [the new one](../internal/lab/sim/sim.go) h
 ## What it found
 
 No fork, lost write, wrong answer or framed server, in some 9,000 runs while the code and the simulator both changed. It found four stalls without end:
-[H460](bug-h460-one-follower-dies-and-one-misses-an-entry.md), [H461](bug-h461-fill-in-step-with-its-sources.md), [H463](bug-h463-last-copy-on-a-drained-server.md) and [H464](bug-h464-silent-supplier-keeps-stand-ins-out.md).
+[H460](bugs/bug-h460-one-follower-dies-and-one-misses-an-entry.md), [H461](bugs/bug-h461-fill-in-step-with-its-sources.md), [H463](bugs/bug-h463-last-copy-on-a-drained-server.md) and [H464](bugs/bug-h464-silent-supplier-keeps-stand-ins-out.md).
 
-A fifth, [H462](bug-h462-stale-copy-after-a-recover.md), followed from the rule that freezes copies.
+A fifth, [H462](bugs/bug-h462-stale-copy-after-a-recover.md), followed from the rule that freezes copies.
 
 ## Plants
 

@@ -1,6 +1,6 @@
 # Transactions on a shard
 
-> **Partly superseded** by [bug-h1340-all-reports-at-once.md](bug-h1340-all-reports-at-once.md): reports are now gathered later, and a few at a time.
+> **Partly superseded** by [bug-h1340-all-reports-at-once.md](bugs/bug-h1340-all-reports-at-once.md): reports are now gathered later, and a few at a time.
 
 **The problem.** A payment changes two balances and a record, on three shards. Made of swaps, 884 payments and three killed gateways made 100 units out of nothing.
 In a model of the protocol, locks alone gave 46 payments a second among eight accounts, and adds that share a lock gave 8,900. This entry is about the shard's side, and [another](coordinator.md) about the coordinator.

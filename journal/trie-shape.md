@@ -5,7 +5,7 @@
 ## The problem
 
 Every root rewrites the path to each key that changed. At a million keys that logged twice as many bytes as the 1 KiB
-value did ([state-trie.md](state-trie.md)). Narrower nodes would make a path lighter but longer. Roots further apart would
+value did ([state-trie.md](superseded/state-trie.md)). Narrower nodes would make a path lighter but longer. Roots further apart would
 share more of it, but a checkpoint holds the writes since the last root, and each replay applies them again.
 
 ## The shape

@@ -19,7 +19,7 @@ and had its next epoch 34 ms after the rogue was called off. No answer was wrong
 
 The logs do not give the ledgers' lengths, so it is an inference that only the rogue had the last entry, and spoiled it whenever it was asked.
 [The threat model](../docs/threat-model.md#every-limit) lists that stall, and `TestALyingSupplierBesideALostDiskCostsARecoverAndNoWrite` plays it.
-The scenario demands more, and so fails when the kill falls at such a moment. It has since [been replaced](replaced-tests.md#lying-supplier-and-the-model-of-truncation). The store was not changed: to let one member close an epoch alone would let a rogue do so.
+The scenario demands more, and so fails when the kill falls at such a moment. It has since [been replaced](superseded/replaced-tests.md#lying-supplier-and-the-model-of-truncation). The store was not changed: to let one member close an epoch alone would let a rogue do so.
 
 ## What is judged less strictly than it is stated
 

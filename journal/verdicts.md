@@ -8,10 +8,10 @@ The numbers are those of [the promises](../docs/promises.md). *Held* speaks only
 
 `blackbox -seed 8128` played 180 scenarios, which are all but those of heavy loads, and made 2,028,689 calls. Every row that they judge held.
 
-Of the nine with heavy loads, eight held, and with them rows 10 and 52. **`pay-overload` broke row 38** in three runs of three: [H3404](bug-h3404-a-flood-refuses-payments.md).
+Of the nine with heavy loads, eight held, and with them rows 10 and 52. **`pay-overload` broke row 38** in three runs of three: [H3404](bugs/bug-h3404-a-flood-refuses-payments.md).
 
-Before the last fixes, at e57e796a, seed 5150 broke two rows on a full machine. Row 55 broke by [H3403](bug-h3403-feigned-deafness-has-no-remedy.md), which is fixed.
-Row 63 broke in five scenarios by [H1502](bug-h1502-a-wide-transaction-starves.md), which is open, so **row 63 counts as broken.**
+Before the last fixes, at e57e796a, seed 5150 broke two rows on a full machine. Row 55 broke by [H3403](bugs/bug-h3403-feigned-deafness-has-no-remedy.md), which is fixed.
+Row 63 broke in five scenarios by [H1502](bugs/bug-h1502-a-wide-transaction-starves.md), which is open, so **row 63 counts as broken.**
 
 Rows 18 and 50 were not run with 240 servers or real power cuts. [24 servers](what-rules-4-cost.md#after-the-last-fix) carried the peak in two runs of three, and `power-cut*` and `pay-clocks` held.
 

@@ -4,7 +4,7 @@
 
 A server that fills follows the shard's chain of versions backwards, and must know where to stop. Too early loses data, since others then delete their copies. Too late, and it waits for what nobody has.
 It went by the newest charter and the shard's clock. That is wrong in two ways, and four bugs came of them or of their patches:
-[L2040](bug-l2040-history-lost-in-a-move.md), [H2047](bug-h2047-a-fill-beside-a-dead-home.md), [L2041](bug-l2041-a-late-commit-cuts-history.md) and [W2043](bug-w2043-refills-end-the-window.md).
+[L2040](bugs/bug-l2040-history-lost-in-a-move.md), [H2047](bugs/bug-h2047-a-fill-beside-a-dead-home.md), [L2041](bugs/bug-l2041-a-late-commit-cuts-history.md) and [W2043](bugs/bug-w2043-refills-end-the-window.md).
 
 - After a term is made longer, the charter asks for what was rightly dropped.
 - The chain is in the ledger's order. A transaction that commits late puts an old revision in front of newer ones.
@@ -28,7 +28,7 @@ These were weighed on paper, and none was built.
 
 Rules 1 to 3 record neither, and their roots never change. A union that switches carries such versions for one more `history`. For those:
 
-- A shard that has had transactions keeps versions a thirtieth longer, and refuses writes while a commit could be later than that ([L2320](bug-l2320-hours-late-under-earlier-rules.md)).
+- A shard that has had transactions keeps versions a thirtieth longer, and refuses writes while a commit could be later than that ([L2320](bugs/bug-l2320-hours-late-under-earlier-rules.md)).
 - What the shortest term could have let expire is passed over once *whole* members of two firms deny it. One of them is honest, and an honest whole member lacks nothing that the shard keeps.
 - With one whole member, every member and home server must deny it too. With none, so must every server that has ever been home, unless it is evicted. Silence never counts for those.
 

@@ -30,9 +30,9 @@ We ran this on 32 cores that had nothing else to do, three times at each commit 
 | Reads that were direct, % | over 99 | 74 to 79 |
 | `audit_ratio`, % | 0.9 to 1.0 | 2.1 to 2.8 |
 
-Profiles put much of that down to checking every direct answer: see [H2881](bug-h2881-doubts-refuse-calls-at-the-peak.md).
+Profiles put much of that down to checking every direct answer: see [H2881](bugs/bug-h2881-doubts-refuse-calls-at-the-peak.md).
 
-A later comparison, by the same method, includes [the union's time](the-unions-time.md) and [the new rules for overload](overload-is-demand.md).
+A later comparison, by the same method, includes [the union's time](superseded/the-unions-time.md) and [the new rules for overload](overload-is-demand.md).
 
 | Measure | 13fd760d | b9fff5a4 |
 |---|--:|--:|
@@ -46,7 +46,7 @@ A later comparison, by the same method, includes [the union's time](the-unions-t
 In the run that failed calls, the clients ran short of processor time, and took 3 GB against 1.1 otherwise.
 The first form of the rules for overload, at 723f9ceb, failed 260,161 and 96,061 calls on a quiet host, and was changed for that.
 
-Doubts have since [been bounded](bug-h2881-doubts-refuse-calls-at-the-peak.md). On a host that withheld almost nothing from it, 7aaf2884 then failed no call in three runs, and nor did 13fd760d in turns with it.
+Doubts have since [been bounded](bugs/bug-h2881-doubts-refuse-calls-at-the-peak.md). On a host that withheld almost nothing from it, 7aaf2884 then failed no call in three runs, and nor did 13fd760d in turns with it.
 
 | Measure | 13fd760d | 7aaf2884 |
 |---|--:|--:|

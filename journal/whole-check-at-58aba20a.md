@@ -10,7 +10,7 @@ The machine had 32 cores. Long tests ran beside the first two minutes, and the l
 | 58aba20a | 173 | 2,630,460 | None | `firms`, `relapse`, `storm-amendments`, `pay-storm-amendments` |
 | The same, with the changes of e48a5209 | Those 4 | 59,840 | None | None |
 
-The four amended the rules to a version that the lab had come to begin with, so the run's status was 2. [The test was wrong](replaced-tests.md#scenarios-that-switch-the-rules). None of them is in `-ci`, so nothing had noticed.
+The four amended the rules to a version that the lab had come to begin with, so the run's status was 2. [The test was wrong](superseded/replaced-tests.md#scenarios-that-switch-the-rules). None of them is in `-ci`, so nothing had noticed.
 Rows 18 and 50 get no verdict. The mends from d31d678d on came after this run.
 
 Their author repeated it after the last, at 78a9d337 with seed 9203: 173 scenarios and 2,811,072 calls, with no row broken.
@@ -22,7 +22,7 @@ On that code the simulator passed seeds 1 to 20,000, and 500 each with `--paymen
 
 | Row | |
 |--:|---|
-| None | That STM works unchanged. No scenario reads a key at the revision of a transaction of gets, so the check could not see [W1202](bug-w1202-late-pings-set-clocks-back.md). |
+| None | That STM works unchanged. No scenario reads a key at the revision of a transaction of gets, so the check could not see [W1202](superseded/bug-w1202-late-pings-set-clocks-back.md). |
 | None | The README's table of keys that are served with two or three firms of eight down. |
 | 6 | No scenario resumes a machine from a snapshot of its memory. |
 | 11 | *Flat* allows a growth by half, between 30 s and 60 s. |

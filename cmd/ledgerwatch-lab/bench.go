@@ -121,11 +121,11 @@ lags under 10 s. It prints each run, and then the best one again.`,
 	f.StringVar(&mix, "mix", bench.PeakMix.String(), "percentages of get, insert, put and compare-and-swap")
 	f.IntVar(&load.Keys, "keys", 0, fmt.Sprintf("fresh keys stored beforehand (default %d, or one for each operation if fewer)", bench.DefaultKeys))
 	// Even keys measure a shard without a few popular ones. Off by default, as the target load is skewed. Turn it on to load one shard, as
-	// in journal/busy-shard.md. It changes the load, and gains no speed.
+	// in journal/superseded/busy-shard.md. It changes the load, and gains no speed.
 	f.BoolVar(&load.Uniform, "uniform", false, "choose keys evenly, and not by Zipf 0.99")
 	f.IntVar(&load.ValueSize, "value-size", bench.DefaultValueSize, "mean bytes in a value; sizes vary by half either way")
 	// A shifting load keeps a figure from resting on warm caches and one size of value. Off by default, so that runs compare with earlier
-	// ones. Turn it on to check a tuning, as in journal/shared-results.md. It gains no speed.
+	// ones. Turn it on to check a tuning, as in journal/superseded/shared-results.md. It gains no speed.
 	f.BoolVar(&load.Shifting, "shifting", false, bench.ShiftingUsage)
 	// Reading every key again shows any write that was lost. Off by default, as it takes about a tenth as long as the run. Turn it on
 	// when the power is cut meanwhile, as in journal/full-shape.md. It gains no speed.

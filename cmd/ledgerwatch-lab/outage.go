@@ -73,7 +73,7 @@ half of --for later. Their return is counted from when it last found them silent
 	f := cmd.Flags()
 	f.IntVar(&cfg.Down, "down", 0, "how many servers go (default 30%)")
 	// Killed servers also need new epochs. Off by default, as a cut alone shows what suspicion costs. Turn it on to measure restarts too
-	// (journal/gossip.md). It changes the fault, and gains nothing.
+	// (journal/superseded/gossip.md). It changes the fault, and gains nothing.
 	f.BoolVar(&cfg.Crash, "crash", false, "kill them, and do not just cut them off")
 	f.DurationVar(&cfg.For, "for", 40*time.Second, "how long they stay away")
 	f.DurationVar(&cfg.Patience, "give-up", 3*time.Minute, "how long to wait for trust after their return")

@@ -52,10 +52,10 @@ bad disks and disasters.`,
 	cmd.Flags().Uint64Var(&step, "step", 1, "from one seed to the next; 10 keeps the last digit")
 	cmd.Flags().IntVar(&atOnce, "parallel", runtime.GOMAXPROCS(0), "how many to run at once")
 	// Frames show why a seed fails. Off by default, as they bury the trace. Turn them on for one seed. Their cost was not measured
-	// (journal/simulator.md).
+	// (journal/superseded/simulator.md).
 	cmd.Flags().BoolVar(&opts.Frames, "frames", false, "print every frame too")
 	// This puts the condition of imports under faults. Off by default, as it changes what each seed does. Turn it on after a change to
-	// conditions or deletes. There is no gain to measure (journal/bug-w57-late-import-undoes-a-delete.md).
+	// conditions or deletes. There is no gain to measure (journal/superseded/bug-w57-late-import-undoes-a-delete.md).
 	cmd.Flags().BoolVar(&opts.Payments, "payments", false, "have clients make payments across shards too")
 	cmd.Flags().BoolVar(&opts.Deals, "deals", false, "have clients make and repeat transactions of every kind, amid pauses, leaps of time and all amendments")
 	cmd.Flags().BoolVar(&opts.Readers, "readers", false, "have clients take snapshots, list and watch too")

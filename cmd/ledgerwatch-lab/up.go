@@ -44,7 +44,7 @@ func unionFlags(cfg *lab.Config) *pflag.FlagSet {
 	// as it slows every run. Set it to stand for firms that are apart.
 	f.DurationVar(&cfg.RTT, "rtt", 0, "time added to each round trip between firms, such as 2ms")
 	f.Uint32Var(&cfg.CacheMiB, "cache-mib", 0, "each server's memory for cached records (default the server's own)")
-	// This passes on `ledgerwatch serve --memory-mib`, and is off as that is. Set it to test a limit (journal/refilling.md has the
+	// This passes on `ledgerwatch serve --memory-mib`, and is off as that is. Set it to test a limit (journal/superseded/refilling.md has the
 	// figures).
 	f.Uint32Var(&cfg.MemoryMiB, "memory-mib", 0, "each server's limit on memory (default none)")
 	// This passes on `ledgerwatch serve --archive`. Off by default, as archives only grow. Set it to try them, or to measure their cost

@@ -29,7 +29,7 @@ func adoptCommand() *cobra.Command {
 	charterFlag(cmd, &charterPath)
 	cli.Required(cmd, &dir, "data", "the stopped server's data `DIR`")
 	// This lets a disk join although the successor lacks some of its writes. Off by default, as those copies are then frozen. Give it once
-	// the successor serves. There is no gain to measure (journal/bug-l643-slips-in-a-recovery.md).
+	// the successor serves. There is no gain to measure (journal/bugs/bug-l643-slips-in-a-recovery.md).
 	acceptFrozen := cmd.Flags().Bool("accept-frozen", false, "adopt a disk with writes that the successor lacks, and freeze those copies unless it may need them")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := readCharter(charterPath)

@@ -74,7 +74,7 @@ The council refuses an eviction that would leave a shard with fewer than two mem
 func passOverFlag(cmd *cobra.Command) {
 	cmd.Flags().StringSlice("gone", nil, "the `SERVERS` whose disks a recover or an eviction is meant to pass over, with commas between them")
 	// This lets the council be changed although the councillors that stay are no quorum. Off by default, as payments then fail until the new ones run.
-	// Give it if they cannot be changed one at a time. There is no gain to measure (journal/bug-h2062-payments-need-the-new-council.md).
+	// Give it if they cannot be changed one at a time. There is no gain to measure (journal/bugs/bug-h2062-payments-need-the-new-council.md).
 	cmd.Flags().Bool("accept-pause", false, "change the council even if transactions across shards then fail until its new councillors run")
 }
 

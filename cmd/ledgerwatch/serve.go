@@ -28,9 +28,9 @@ func serveCommand() *cobra.Command {
 	listenFlag(cmd, &cfg.Listen)
 	cacheMiB := cmd.Flags().Uint32("cache-mib", 0, "memory for cached records, with a quarter more for their index, in `MiB` (default a quarter of --memory-mib, or 128)")
 	refillMiB := cmd.Flags().Uint32("refill-mib", server.DefaultRefillMiB, "how much of other servers' records to fetch in a second, in `MiB`")
-	// A limit keeps the server within its machine's memory: with 1,024 MiB it never passed 843 (journal/refilling.md). There is none by
+	// A limit keeps the server within its machine's memory: with 1,024 MiB it never passed 843 (journal/superseded/refilling.md). There is none by
 	// default, as the right one depends on the machine, and a low one slows bursts of large reads
-	// (journal/bug-c31-values-beyond-the-limit-on-memory.md). Set one on every server in production.
+	// (journal/superseded/bug-c31-values-beyond-the-limit-on-memory.md). Set one on every server in production.
 	memoryMiB := cmd.Flags().Uint32("memory-mib", 0, "the most memory to use, caches included, in `MiB` (default no limit)")
 	// This stops a machine that is resumed from a snapshot of its memory before it signs anything. It is off by default, as hypervisors
 	// have no common place for the id. Give it wherever snapshots are possible. It costs one small read for each batch (journal/witnessing.md).

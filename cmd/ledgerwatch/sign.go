@@ -38,7 +38,7 @@ With --client-key the union is first asked whether it is ready, as "charter publ
 	asker := &member{role: charter.Client}
 	// Asking the servers catches a number that is taken, or rules that a server lacks, before it is signed. Off by default, so that a firm's
 	// key can sign offline. Give it whenever the servers can be reached. There is no gain to measure
-	// (journal/checks-before-publishing.md).
+	// (journal/superseded/checks-before-publishing.md).
 	cmd.Flags().StringVar(&asker.key, "client-key", "", "sign only if the servers are ready for the amendment, and ask them with the client's key in this `FILE`")
 	routesFlag(cmd, &asker.routesFile)
 	passOverFlag(cmd)

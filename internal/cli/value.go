@@ -23,7 +23,7 @@ type Value struct {
 func ValueFlags(cmd *cobra.Command, index, limit int) *Value {
 	v := &Value{cmd: cmd, input: Input(cmd), index: index, limit: limit}
 	// This stores a record that has no content. Off by default, as an unset variable would then erase a value. Give it for a key that
-	// is only a marker. There is no gain to measure (journal/bug-l210-empty-by-accident.md).
+	// is only a marker. There is no gain to measure (journal/bugs/bug-l210-empty-by-accident.md).
 	cmd.Flags().BoolVar(&v.allowEmpty, "allow-empty", false, "write the value even if it is empty, or only the end of a line")
 	annotate(cmd, mayBeEmpty, strconv.Itoa(index))
 	return v

@@ -9,7 +9,7 @@ import (
 // gates let in one frame at a time from each firm's servers, and one from its clients.
 //
 // Each connection has a goroutine, and those take the node's lock and the processors in turn. So with a thousand
-// at work, every step of the log would wait for all of them (journal/bug-h1285-the-log-behind-a-thousand-servers.md).
+// at work, every step of the log would wait for all of them (journal/bugs/bug-h1285-the-log-behind-a-thousand-servers.md).
 type gates struct{ byName sync.Map }
 
 type gateName struct {

@@ -8,7 +8,7 @@ import (
 )
 
 // witnessesEach is how many servers of each firm deliver others' demands on one server. If all did, an outage
-// of many would have every server call every other (journal/bug-h1280-an-outage-that-all-look-into.md).
+// of many would have every server call every other (journal/bugs/bug-h1280-an-outage-that-all-look-into.md).
 const witnessesEach = 3
 
 // A roll lists each firm's active servers, under one version of the charter.

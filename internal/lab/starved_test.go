@@ -15,7 +15,7 @@ import (
 // starved starts a union whose idle shards nearly fill one core, and gives most of them a record.
 //
 // LEDGERWATCH_STARVED=1 shows the bugs that need this. It is off by default, as the outcome depends on that core's speed.
-// Set it, under `taskset -c 0`, while working on them (journal/bug-k19-starved-unions-keep-changing.md).
+// Set it, under `taskset -c 0`, while working on them (journal/bugs/bug-k19-starved-unions-keep-changing.md).
 func starved(t *testing.T, servers, shards int) *labtest.Scene {
 	if os.Getenv("LEDGERWATCH_STARVED") == "" || runtime.NumCPU() > 1 {
 		t.Skip("this needs LEDGERWATCH_STARVED=1, and a single core")

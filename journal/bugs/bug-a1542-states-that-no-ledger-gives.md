@@ -1,6 +1,6 @@
 # A1542: six more false states convicted the server that filled from them
 
-> **Current.** Fixed. [Four invariants](no-state-frames-a-server.md) have since closed the class, and replaced most of these mends.
+> **Current.** Fixed. [Four invariants](../no-state-frames-a-server.md) have since closed the class, and replaced most of these mends.
 
 Two colluders beside a stand-in can get a receipt for any state root, and an honest server then fills from it. Its vouches are safe, since the reference makes them and judges them.
 Its claims and its answers to direct reads come from indexes and a cache, which agree with the reference only if the state is one that some ledger gives. [A1225](bug-a1225-claim-on-a-false-root.md) mended one such assumption.

@@ -1,6 +1,6 @@
 # A2763: while firms upgrade, a proven server keeps its seat
 
-> **Current.** It ended when [service under earlier rules did](deleting-old-service.md).
+> **Current.** It ended when [service under earlier rules did](../deleting-old-service.md).
 
 **Found by** an independent, model-run test of a union with two versions of the program.
 

@@ -1,6 +1,6 @@
 # A560: a follower that restarted showed nobody its side of a fork
 
-> **Current.** Fixed, and [beyond `retention`](bug-a560-fork-beyond-the-retention.md) since. It is [L65](bug-l65-witness-away-beyond-grace.md) in the third design, where no answer is undone.
+> **Current.** Fixed, and [beyond `retention`](bug-a560-fork-beyond-the-retention.md) since. It is [L65](../superseded/bug-l65-witness-away-beyond-grace.md) in the third design, where no answer is undone.
 
 **How it showed.** A leader forks, and one follower crashes before the two have compared. The leader restarts, and closes the epoch with the other. When the first returned, nobody held a proof.
 

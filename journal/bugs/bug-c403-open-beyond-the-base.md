@@ -15,4 +15,4 @@ There were two notions of what is final in a copy, and the member used the narro
 That row is now synced at once, and a `discard` that fails extends no deadline. C403's test covers it.
 
 **H804,** which H803 had hidden. The server that a `recover` named first signed its base, and caught up with a better disk while the council was away. The new era then froze the only copy of its records.
-It now fetches nothing while it holds a base that the firms have named, unless it [holds that era up](one-rule-for-disks.md). Test: `TestABetterDiskOvertakesARestoreThatIsSigned`.
+It now fetches nothing while it holds a base that the firms have named, unless it [holds that era up](../one-rule-for-disks.md). Test: `TestABetterDiskOvertakesARestoreThatIsSigned`.

@@ -1,6 +1,6 @@
 # H1040: a slow server kept its seats, or came back for them
 
-> **Partly superseded** by [slow-machines.md](slow-machines.md): stalls are now counted.
+> **Partly superseded** by [slow-machines.md](../slow-machines.md): stalls are now counted.
 
 **How it showed.** One of five servers was stopped for 150 ms of every 200. After 29 s it still set the p99. In the simulator, the leader of a union's only shard kept its seat for 100 s with a slow disk.
 

@@ -8,4 +8,4 @@
 
 **The mend.** After a burst of half a second, a councillor wants a block for only a quarter of the time. It still joins one that another has begun. **The cost** is up to 300 ms more for an epoch, in a long run of changes.
 
-**Test.** `TestALongTrickleOfProposalsSharesBlocks`. The figures are in [failures-on-four-cores.md](failures-on-four-cores.md).
+**Test.** `TestALongTrickleOfProposalsSharesBlocks`. The figures are in [failures-on-four-cores.md](../failures-on-four-cores.md).

@@ -3,7 +3,7 @@
 > **Current.**
 
 **How it showed.** By reading the code, and then in a test of 120 dockets with 17 away: within 20 s a server had sent to all 119 others. With 1,000 servers that is a million TLS connections.
-The first design had the same fault and [mended it](gossip.md). The third lost that mend, and its test.
+The first design had the same fault and [mended it](../superseded/gossip.md). The third lost that mend, and its test.
 
 **The cause.** Every server delivered each overdue challenge that it heard of, and asked two more to relay it every 2 s, going round the whole union.
 

@@ -11,6 +11,6 @@ Councillors then took each other for silent, rounds failed, and the servers sent
 **The mend.** Only one frame of each firm's servers, and one of its clients', is decoded or waits for that lock at a time. Councillors pass them all. Proposals' signatures are checked before the lock is taken,
 and a server that is starting polls twice a second, not ten times.
 
-**On one machine** it hardly shows. With 1,000 connections that each sent their proposals ten times, the first block came after 410 and 430 ms before the mend, and 130 and 240 after it. [full-shape.md](full-shape.md) has the real outage.
+**On one machine** it hardly shows. With 1,000 connections that each sent their proposals ten times, the first block came after 410 and 430 ms before the mend, and 130 and 240 after it. [full-shape.md](../full-shape.md) has the real outage.
 
 **Test.** `TestAFirmsServersHoldUpOnlyEachOther`.

@@ -1,6 +1,6 @@
 # H1286 and H1287: two collapses with 240 servers on full machines
 
-> **Current.** Both showed in the first long run of [full-shape.md](full-shape.md). H1286 has since been [reproduced and mended](refusing-at-once.md), and did not show in ten more minutes at that shape. H1287 is open. No answer was wrong.
+> **Current.** Both showed in the first long run of [full-shape.md](../full-shape.md). H1286 has since been [reproduced and mended](../refusing-at-once.md), and did not show in ten more minutes at that shape. H1287 is open. No answer was wrong.
 
 **H1286: a gateway that falls behind.** Forty-five seconds into the run, one gateway of eight began to refuse calls. Half a minute later it answered about 1%, and its calls ran out of time before they were sent. It recovered by itself after 100 s in all.
 The other seven were well, so the servers were. One gateway did the same in an earlier run.
@@ -10,11 +10,11 @@ Both grow with the backlog, and are our guess at why it does not just refuse the
 
 **H1287: a firm's return.** After five minutes away, at 127,000 calls a second or more, 30 servers had 750 shards to catch up. After 55 s nearly all were still filling, other shards were changing epoch, and 7% of the calls had failed.
 The union was already short of room without that firm, and refused 0.9%. The refusals that were logged lay in a quarter of the shards, which suggests a few slow machines.
-Catching up is paced by a fixed rate and by the returning server's own time, and not by what its sources have to spare. Giving way to them [was tried, and did not help](steps-of-a-change.md).
+Catching up is paced by a fixed rate and by the returning server's own time, and not by what its sources have to spare. Giving way to them [was tried, and did not help](../steps-of-a-change.md).
 
 The death itself held calls up for 4.5 s or more, against 0.9 and 1.8 s in shorter runs. We do not know why.
 
-**A lighter load does not avoid H1287.** In [the last check](full-shape.md#the-last-check), at 85,000 calls a second, 0.3% of the calls failed while the firm was away, and 0.9% while it caught up. None failed before or after.
+**A lighter load does not avoid H1287.** In [the last check](../full-shape.md#the-last-check), at 85,000 calls a second, 0.3% of the calls failed while the firm was away, and 0.9% while it caught up. None failed before or after.
 The machines were nearly as busy as at 190,000, and the host of one withheld up to a quarter of its time. So a return on machines that really have room is still unmeasured.
 
 **On the simulated clock,** a slow return shows with one shard, a write a second, and queues that make a round trip 1.2 s. Whether the 240 servers were slow for the same reasons is not known.

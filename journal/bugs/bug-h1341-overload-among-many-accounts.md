@@ -4,7 +4,7 @@
 
 A transaction waited for room at each of its shards, and an idle shard always has room. Among thousands of shards most are idle at any moment, so nothing waited. Votes came after their deadlines, and attempts were made again.
 
-Now [a gate](../internal/session/txngate.go) lets no more first attempts be under way than have ended in the last 875 ms, and sheds the rest before they begin.
+Now [a gate](../../internal/session/txngate.go) lets no more first attempts be under way than have ended in the last 875 ms, and sheds the rest before they begin.
 The test is `TestAnExcessOfPaymentsAmongManyShardsIsRefusedToo`, whose scripted shards have room for about 1,200. The last column is from two runs each on three shared cores:
 
     ledgerwatch-lab bench --servers 4 --firms 4 --shards 333 --value-size 200 --timeout 5s --payments 10000 --rate 3000 --duration 12s
@@ -13,7 +13,7 @@ The test is `TestAnExcessOfPaymentsAmongManyShardsIsRefusedToo`, whose scripted 
 |---|--:|--:|
 | Before | 227, 19 | the books could not even be checked afterwards |
 | Counting the steps that are expected for each line-up, and not for each shard | 158, 26 | 1,175, 1,213 |
-| One more [window](../internal/window/window.go), for all steps | 217, 17 | 311, unchecked |
+| One more [window](../../internal/window/window.go), for all steps | 217, 17 | 311, unchecked |
 | No more steps than were answered in 300 ms | 526, 0 | 828, 274 |
 | **The gate** | 1,049, 0 | 1,173, 1,213 |
 

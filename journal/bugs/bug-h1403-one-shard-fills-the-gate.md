@@ -2,7 +2,7 @@
 
 > **Current.** Fixed.
 
-A client lets only so many transactions across shards [be under way](faster-payments.md), and at least 64. Those that waited for a stalled shard kept their places for 1.5 s, and could take them all.
+A client lets only so many transactions across shards [be under way](../faster-payments.md), and at least 64. Those that waited for a stalled shard kept their places for 1.5 s, and could take them all.
 One now gives its place up once that shard has over 16 calls, and has answered none for 300 ms. Silence alone would not do: in an overload among hundreds of shards, each has a call or two and is silent for long.
 
 | In the simulator, sent to the stalled shard | The slowest on other shards, before | Now |

@@ -1,6 +1,6 @@
 # H1502: a transaction on many busy keys starves on full machines
 
-> **Partly superseded** by [one-way-to-wait.md](one-way-to-wait.md): rules 5 have no reservations, and do not have this bug. What follows is about rules 4.
+> **Partly superseded** by [one-way-to-wait.md](../one-way-to-wait.md): rules 5 have no reservations, and do not have this bug. What follows is about rules 4.
 
 The check from outside broke row 63 in all five scenarios with a rogue gateway, which played together on a full machine. The transaction that locks all 47 accounts was refused after 17 to 19 s.
 In the one that we looked at, payments went on meanwhile, but took 0.7 to 1.7 s at the median. So locks did end.

@@ -2,7 +2,7 @@
 
 > **Current.** Fixed, as far as refusing is cheaper than the processor allows.
 
-**Found by** [a measurement of refusals](refusing-at-once.md).
+**Found by** [a measurement of refusals](../refusing-at-once.md).
 
 **How it showed.** With thousands of HTTP connections, a gateway at times served a twentieth of what it could, and refused seconds late.
 

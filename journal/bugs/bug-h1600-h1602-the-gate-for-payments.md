@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**H1600.** [The gate](../internal/session/txngate.go) refused a payment that would wait too long at the rate so far. While it is still opening, that rate is its own.
+**H1600.** [The gate](../../internal/session/txngate.go) refused a payment that would wait too long at the rate so far. While it is still opening, that rate is its own.
 Of a sudden 2,500 a second, which scripted shards could all carry, 450 of 2,000 were refused. Now none is while all that are under way are young. The test is `TestASuddenLoadThatTheUnionCanCarryIsNotRefused`.
 
 **H1601.** At three times capacity, [the run of H1341](bug-h1341-overload-among-many-accounts.md) sometimes collapsed on crowded cores, and left thousands in doubt.
@@ -24,7 +24,7 @@ These are payments a second in that run, on three cores of a crowded machine, wh
 |---|--:|--:|
 | 05762c7a | 693, 738, 650 | 857, 889, 866 |
 | 2795a9e2, before these changes | **115**, 938, 760 | 851, 841, 777, **271** |
-| [Opening faster](payments-rounds.md) | 617, 936, **56**, **100** | 1,037, **220**, 680, 825 |
+| [Opening faster](../payments-rounds.md) | 617, 936, **56**, **100** | 1,037, **220**, 680, 825 |
 | Refusing before clocks are read | 722, 917, 890, **131**, 799, 934 | 823, 787, 729 |
 | And all three | 918, 720, 860, 1,407, 1,410, 1,226 | 871, 1,260, 1,049 |
 

@@ -1,6 +1,6 @@
 # H1760 to H1763: calls refused after a pause, though there was room
 
-> **Current.** These four are mended. [A later rule](overload-is-demand.md) needs none of these excuses.
+> **Current.** These four are mended. [A later rule](../overload-is-demand.md) needs none of these excuses.
 
 - **H1760.** A client that was itself paused refused what had piled up. That comes only afterwards, so nothing had excused it. A gap between ticks now excuses every queue.
 - **H1761.** One call that sat out such a pause in the entrance, for half of its time, made the entrance strict: 16,465 of 18,000 were refused. 05762c7a had no such rule.

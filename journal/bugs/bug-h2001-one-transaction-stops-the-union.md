@@ -8,7 +8,7 @@
 
 **Cause.** Every prepared shard asked every other, at up to four servers, and repeated that whether or not it was answered. The repeats fed the backlog.
 
-**Fix and cost.** See [the design](ending-abandoned-transactions.md). It needs no new rules.
+**Fix and cost.** See [the design](../ending-abandoned-transactions.md). It needs no new rules.
 
 **Tests.** `TestTheCostOfEndingATransactionGrowsLinearlyWithItsShards`, `TestAWideTransactionEndsAtAboutTheCostOfItsPreparation` and `TestAServerBoundsItsErrandsThatAreUnderWay`.
 

@@ -1,6 +1,6 @@
 # H2016: one shard's clock in the future stops transactions
 
-> **Current.** Fixed. Rules 5 also mend the second after a leap, by [a shard's age](expiry-by-age.md) (`TestAPaymentJustAfterALeapIsMade`). H3004, in which the fast clocks were most of the timekeepers, is fixed.
+> **Current.** Fixed. Rules 5 also mend the second after a leap, by [a shard's age](../expiry-by-age.md) (`TestAPaymentJustAfterALeapIsMade`). H3004, in which the fast clocks were most of the timekeepers, is fixed.
 
 **Found by** an independent, model-run test of other stores' public reports.
 
@@ -8,7 +8,7 @@
 
 **Cause.** A shard's clock never goes back. Fresh revisions and deadlines follow the highest shard, and `status` compares only servers' clocks.
 
-**Fix.** All shards go by [the union's time](the-unions-time.md). If most clocks take that ahead, it runs on from there, and so do payments. Under rules 4 nothing expires by it.
+**Fix.** All shards go by [the union's time](../superseded/the-unions-time.md). If most clocks take that ahead, it runs on from there, and so do payments. Under rules 4 nothing expires by it.
 
 A client that had not heard of the leap then gave its next transaction a deadline that was long past, of which a shard can only say that it may have forgotten it. Now it first reads one shard's clock, if it has heard none for a second.
 

@@ -1,6 +1,6 @@
 # H2111: one impatient call has hundreds of patient ones refused
 
-> **Current.** Fixed. [Since then](overload-is-demand.md) no refusal shows an overload.
+> **Current.** Fixed. [Since then](../overload-is-demand.md) no refusal shows an overload.
 
 **Found by** an independent, model-run review of the code.
 

@@ -8,7 +8,7 @@
 
 **Cause.** A server that a `recover` named never closed the epoch in the ordinary way.
 
-**Fix.** It does both, and the `recover` [waits](leases.md) for members that have their disks.
+**Fix.** It does both, and the `recover` [waits](../leases.md) for members that have their disks.
 
 **Cost.** A shard has room for three more servers in its tables.
 

@@ -2,7 +2,7 @@
 
 > **Current.** Fixed.
 
-**Found by** an independent, model-run test of the core, at e2e232e6. It came with [the leases](leases.md).
+**Found by** an independent, model-run test of the core, at e2e232e6. It came with [the leases](../leases.md).
 
 **How it showed.** Two servers lost their links to the councillors. All looked well for a whole lease. Then four shards stopped, and were called slow. The manual also said that it takes half the councillors to stop all shards, though three of seven do (H2700).
 

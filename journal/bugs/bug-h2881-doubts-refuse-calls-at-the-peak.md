@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**Found by** [measuring what the fixes cost](what-rules-4-cost.md). The fixes of A1203 and A702 together caused it.
+**Found by** [measuring what the fixes cost](../what-rules-4-cost.md). The fixes of A1203 and A702 together caused it.
 
 **How it showed.** At 190,000 calls a second, 1.5 to 7.7% were refused in three runs, where 13fd760d refused none. Under half of the reads were direct, and audit traffic was over 5%.
 

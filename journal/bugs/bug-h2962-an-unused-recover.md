@@ -2,7 +2,7 @@
 
 > **Current.** Fixed, as far as the charter shows.
 
-**Found by** an independent, model-run test of the fixes to restores, at 04bf970e. It came from a fix that [the sequences of disasters](sequences-of-disasters.md) had led to.
+**Found by** an independent, model-run test of the fixes to restores, at 04bf970e. It came from a fix that [the sequences of disasters](../sequences-of-disasters.md) had led to.
 
 **How it showed.** A survivor's `recover` had replaced an empty one. A later successor refused three sound disks, and with `--accept-frozen` the shard stopped.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The ledger keeps every write's value for `retention`, whatever became of it. The quota counts only versions.
 
-**Fix.** While there is a quota, a member [takes from each firm](../internal/server/member/intake.go) twice that and 16 MiB at once, and as much again in each `retention`. It sheds further calls with values. Reads and deletes go on.
+**Fix.** While there is a quota, a member [takes from each firm](../../internal/server/member/intake.go) twice that and 16 MiB at once, and as much again in each `retention`. It sheds further calls with values. Reads and deletes go on.
 
 | Other option | Why not |
 |---|---|

@@ -2,7 +2,7 @@
 
 > **Current.** Fixed. It was never released.
 
-**Found by** a test of the gateway, which failed once after [the union's time](the-unions-time.md) came to run by timers.
+**Found by** a test of the gateway, which failed once after [the union's time](../superseded/the-unions-time.md) came to run by timers.
 
 **Cause.** A shard opened before its leader had heard most clocks, and kept that early time until its next tick. A client took a deadline from it.
 

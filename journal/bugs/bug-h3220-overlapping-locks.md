@@ -1,6 +1,6 @@
 # H3220: overlapping locks kept others out for ever
 
-> **Partly superseded** by [one-way-to-wait.md](one-way-to-wait.md): rules 5 have no reservations, and do not have this bug. What follows is about rules 4.
+> **Partly superseded** by [one-way-to-wait.md](../one-way-to-wait.md): rules 5 have no reservations, and do not have this bug. What follows is about rules 4.
 
 **Found by** a simulated reader that we wrote for [K23](bug-k23-one-firm-slows-others.md).
 

@@ -2,7 +2,7 @@
 
 > **Current.** Fixed. It was never released.
 
-**Found by** a test of [the rule of demand](overload-is-demand.md), which caused it.
+**Found by** a test of [the rule of demand](../overload-is-demand.md), which caused it.
 
 **How it showed.** After a client was paused for 3 s, 613 calls were refused that the union could carry.
 

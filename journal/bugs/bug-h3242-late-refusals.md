@@ -2,7 +2,7 @@
 
 > **Current.** Lessened for floods. Open where capacity falls.
 
-**Found by** measuring [the rule of demand](overload-is-demand.md), and by an independent, model-run test of floods (H3369).
+**Found by** measuring [the rule of demand](../overload-is-demand.md), and by an independent, model-run test of floods (H3369).
 
 **How it shows.** Refusals should come within about a second. In a flood their p99 was 3.2 s against 13fd760d's 2.3, and a sixth fewer calls were served. These runs were made in turns, on three cores of a crowded machine:
 

@@ -1,6 +1,6 @@
 # H3342: wide readers had payments refused
 
-> **Partly superseded** by [one-way-to-wait.md](one-way-to-wait.md): rules 5 have no reservations, and do not have this bug. What follows is about rules 4.
+> **Partly superseded** by [one-way-to-wait.md](../one-way-to-wait.md): rules 5 have no reservations, and do not have this bug. What follows is about rules 4.
 
 **Found by** an independent, model-run test of that fix.
 
@@ -11,7 +11,7 @@ A trace of every attempt showed stubborn ones ending at their deadlines. Such a 
 Every second attempt was also impatient, and nearly always in vain.
 
 **Fix.** A transaction that has given way now waits at all its shards at once, and so grows senior. At first every retry did, which caused [H3545](bug-h3545-more-rivals-than-reservations.md). The rules are unchanged.
-It is stubborn only for one attempt after each six times that it has given way ([now nine](the-deciding-shard.md)), since [a rogue can claim any age](bug-h3220-overlapping-locks.md).
+It is stubborn only for one attempt after each six times that it has given way ([now nine](../the-deciding-shard.md)), since [a rogue can claim any age](bug-h3220-overlapping-locks.md).
 
 These are the writers' calls made and refused, on 12 simulated shards, in two seeds of 15 s:
 

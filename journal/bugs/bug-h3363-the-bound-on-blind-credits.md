@@ -1,6 +1,6 @@
 # H3363: honest credits meet the bound that hides a balance
 
-> **Current.** It ended when [service under earlier rules did](deleting-old-service.md).
+> **Current.** It ended when [service under earlier rules did](../deleting-old-service.md).
 
 **Found by** an independent, model-run test of that fix.
 

@@ -6,9 +6,9 @@
 
 **How it shows.** Under a quota of 16 MiB, 16 callers make transactions that compare one key's value, write that key, and put 100 kB. After some 60, the rest are refused or end as unknown, though the callers have sent at most 14 MiB. With one caller, or no quota, all are made.
 
-**Cause.** Each time a rival wins, [the others try again](../internal/session/comparing/judge.go) with all their values. The ledger keeps every try, so [the intake](../internal/server/member/intake.go) counts every one.
+**Cause.** Each time a rival wins, [the others try again](../../internal/session/comparing/judge.go) with all their values. The ledger keeps every try, so [the intake](../../internal/server/member/intake.go) counts every one.
 
-**Fix.** Under a quota, a try with values [stands back](../internal/session/comparing/rivals.go) while another of its client may write a key that it compares. It then reads again, which carries no values.
+**Fix.** Under a quota, a try with values [stands back](../../internal/session/comparing/rivals.go) while another of its client may write a key that it compares. It then reads again, which carries no values.
 It waits for a quarter of its time at most, and never twice for the same revisions, so a rival that has stalled keeps nobody out. The script now makes 150 of 150, in 3.7 s.
 
 | Also weighed | Why not |

@@ -1,6 +1,6 @@
 # H3480: locks that outlast an attempt keep payments out
 
-> **Partly superseded** by [one-way-to-wait.md](one-way-to-wait.md): rules 5 have no reservations, and do not have this bug. What follows is about rules 4.
+> **Partly superseded** by [one-way-to-wait.md](../one-way-to-wait.md): rules 5 have no reservations, and do not have this bug. What follows is about rules 4.
 
 **Found by** giving the simulated rogue of that fix's test locks of two seconds, in place of one. It has not been shown on real processes.
 

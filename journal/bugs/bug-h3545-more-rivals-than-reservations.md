@@ -1,6 +1,6 @@
 # H3545: rivals on two keys were refused
 
-> **Partly superseded** by [one-way-to-wait.md](one-way-to-wait.md): rules 5 have no reservations, and do not have this bug. What follows is about rules 4.
+> **Partly superseded** by [one-way-to-wait.md](../one-way-to-wait.md): rules 5 have no reservations, and do not have this bug. What follows is about rules 4.
 
 **Found by** an independent, model-run test of that fix.
 

@@ -2,7 +2,7 @@
 
 > **Current.** Fixed. It was not released.
 
-**Found by** an independent, model-run test of the fix to [W3300](bug-w3300-first-back-after-an-outage.md).
+**Found by** an independent, model-run test of the fix to [W3300](../superseded/bug-w3300-first-back-after-an-outage.md).
 
 **How it showed.** While H3301 refused every write, `status` had no warning.
 

@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** [The simulator](third-simulator.md) found it in 1 of its first 1,841 seeds. After a `recover`, two stand-ins never filled, though the leader was full.
+**How it showed.** [The simulator](../third-simulator.md) found it in 1 of its first 1,841 seeds. After a `recover`, two stand-ins never filled, though the leader was full.
 
 **The cause.** Every fourth try asked for the ledger in place of the records, and every try went to the next source. With four sources, the full one was always asked for the ledger, which it had truncated.
 

@@ -2,7 +2,7 @@
 
 > **Current.** Fixed.
 
-**How it showed.** [The simulator](third-simulator.md) found it. A home server came back after a `recover` that had lost nothing. It took a seat and stayed a stand-in, so one more failure stopped the shard.
+**How it showed.** [The simulator](../third-simulator.md) found it. A home server came back after a `recover` that had lost nothing. It took a seat and stayed a stand-in, so one more failure stopped the shard.
 
 **The cause.** A copy of an earlier era may be the last trace of a lost write, so it is not replaced until it is shown to have been kept. Only the ledger could show that, and that was truncated.
 

@@ -2,7 +2,7 @@
 
 > **Current.**
 
-**How it showed.** [The simulator](third-simulator.md) found it in 2 of some 2,600 seeds. Two members were lost, the firms named the survivor, and that never got the base or the records. A server that had been drained held both.
+**How it showed.** [The simulator](../third-simulator.md) found it in 2 of some 2,600 seeds. Two members were lost, the firms named the survivor, and that never got the base or the records. A server that had been drained held both.
 
 **The cause.** A filler asked only the members and the candidates.
 

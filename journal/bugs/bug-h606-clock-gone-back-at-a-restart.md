@@ -12,4 +12,4 @@ To go by the ledger's own time would let a rogue move the shard's clock on with 
 
 **Test.** `TestAMemberWhoseClockHasGoneBackStillCloses`.
 
-Members now go by [the union's time](the-unions-time.md) and not by their wall clocks, so the guard against those is deleted. Its test stays.
+Members now go by [the union's time](../superseded/the-unions-time.md) and not by their wall clocks, so the guard against those is deleted. Its test stays.

@@ -10,4 +10,4 @@ stop an honest one from vouching. So a follower now leaves an entry that is over
 
 **Test.** `TestAFollowerWhoseClockIsAheadTakesNoSuchTimeFromARogue`. It replaces a test of that seed, whose story any change shifted.
 
-Members now go by [the union's time](the-unions-time.md) and not by their wall clocks, so the guard against those is deleted. Its test stays.
+Members now go by [the union's time](../superseded/the-unions-time.md) and not by their wall clocks, so the guard against those is deleted. Its test stays.

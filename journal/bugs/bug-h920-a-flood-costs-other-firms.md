@@ -6,6 +6,6 @@
 
 **Cause.** All firms waited in one queue behind the leader. A light client took its slow answers for its own overload, shrank its window to four, and shed what then waited.
 
-**Fix.** [One window for clients and leaders](one-window.md), and a queue for each firm before the leader's.
+**Fix.** [One window for clients and leaders](../one-window.md), and a queue for each firm before the leader's.
 
 **Test.** `TestAFloodDelaysOnlyItsOwnFirmAndChangesNoSeat` and `TestALightClientIsRefusedNothingForTheQueueOfOthers`.

@@ -1,6 +1,6 @@
 # K12: fork of seals
 
-> **Current.** A fork with skipped numbers has no fix. One whose two sides a witness has seen [is open](no-fix-arguments.md).
+> **Current.** A fork with skipped numbers has no fix. One whose two sides a witness has seen [is open](../no-fix-arguments.md).
 
 **Found by** the project's own record, and kept open by a model-run review of its limits at 13fd760d.
 
@@ -11,7 +11,7 @@
 **The attempt.** Servers passed the seal of every `Statements`, and clients that of every `Answers`, to two fixed witnesses, which kept them all. That proved a fork of a seal that was 1,000 seals old.
 With `bench --shifting --rate 3000 --keys 5000 --duration 10s`, once each, audit traffic rose from 3.1% to 48%. Forty bytes in place of each whole seal would still make about 13%. It was taken out, since it also misses any rogue that takes care.
 
-**Other mends.** The figures are calculated from [the intended load](full-shape.md), where a server seals up to 2,000 frames a second for gateways alone, and sends about 1.2 MB of data.
+**Other mends.** The figures are calculated from [the intended load](../full-shape.md), where a server seals up to 2,000 frames a second for gateways alone, and sends about 1.2 MB of data.
 
 | Option | Price |
 |---|---|

@@ -11,7 +11,7 @@
 **Fix.** Under rules 4 and the term `quota-mib`, a shard counts each firm's records, unexpired versions and values, and sessions (`reference/quota.go`). Beyond the quota, puts and adds are denied like any other forbidden write, so no format changes, and a repeat still gets its outcome.
 A denial must be remembered to be final. So with or without a quota, a client may [begin only 256 sessions](bug-h2620-quota-unseats-leaders.md) on a shard with one. They take up to 8 MiB.
 
-**Sessions** then still counted for ever, so each restart of a gateway used up 32 KiB of its firm's quota on every shard. Now one that is idle for a week [is forgotten](../reference/idlesessions.go), and gives back what it counted for.
+**Sessions** then still counted for ever, so each restart of a gateway used up 32 KiB of its firm's quota on every shard. Now one that is idle for a week [is forgotten](../../reference/idlesessions.go), and gives back what it counted for.
 A write already signs its client's time. The shard keeps the latest of any forgotten session, one number for each client, and decides no write at or before it. So "at most once" rests on no clock.
 A client whose clock goes back by over a week is refused. Sessions from earlier rules stay, as their times were not kept.
 

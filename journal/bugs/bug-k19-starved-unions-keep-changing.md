@@ -2,7 +2,7 @@
 
 > **Current.** Open, with what is left of [H1501](bug-h1501-a-starved-union-stays-down.md). One cause is mended. Shards still go home slowly on a full core: see [H2110](bug-h2110-returning-server-rereads-receipts.md).
 
-**Found by** [the check from outside](promises-without-a-row.md).
+**Found by** [the check from outside](../promises-without-a-row.md).
 
 **How it showed.** On two cores, one union was still changing epochs two minutes after its firms had returned. Later it showed only where idle shards nearly fill the cores.
 Four servers with 1,000 shards and 100 puts a second took 85 to 92% of one core of a busy host. Two were frozen for 12 s. In one run all shards served again after 30 s, yet no put was answered in 45.
@@ -45,7 +45,7 @@ Rows two to five were measured two or more at a time, each by its own count. In 
 - Bearing that complaint for a time-out. A pause of its own makes a server forget how long its echoes have been owed, so that failed in 13 seeds of 20.
 - Not stopping for a wish that has outlived its fault. A follower sees the complaint with the wish, so by reading that would hardly ever apply.
 
-**Wrong guesses.** That going home and false complaints were the cause. And [that charging frames by wall time shuts nobody out](going-home.md).
+**Wrong guesses.** That going home and false complaints were the cause. And [that charging frames by wall time shuts nobody out](../going-home.md).
 
 **Tests.** `TestAServerThatIsLateWithItsStatusIsAskedForNoOther`, `TestAComplaintWhoseWithdrawalIsQueuedCostsNoSeat`, `TestNoReceiptIsAskedForThatIsOnlyQueued`,
 `TestStalledShardsAreAskedAboutInFewFrames` and `TestAnswersThatAreAllSlowHaveTheCouncilPolledSeldom`.

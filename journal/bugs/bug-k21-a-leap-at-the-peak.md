@@ -2,7 +2,7 @@
 
 > **Current.** Open.
 
-**Found by** [a measurement of the peak](the-peaks-tail.md).
+**Found by** [a measurement of the peak](../the-peaks-tail.md).
 
 **How it shows.** On a calm machine, the slowest calls leapt from 45 ms to the time-out, and 5% of the run failed. Later runs did not repeat it.
 

@@ -8,7 +8,7 @@
 
 **Cause.** STM reads all keys at the revision of its first read, and a shard's revisions followed its slowest member's clock.
 
-**Fix.** A shard goes by [the union's time](the-unions-time.md). Besides, an etcd Txn of only gets first asks every shard for its clock, and takes a revision above them all (`internal/session/present.go`). That rests on no clock.
+**Fix.** A shard goes by [the union's time](../superseded/the-unions-time.md). Besides, an etcd Txn of only gets first asks every shard for its clock, and takes a revision above them all (`internal/session/present.go`). That rests on no clock.
 
 **Cost.** Each such Txn waits for a round to all shards, which the callers of one gateway share. It waits through any shard's failover, and **is refused while any shard is stopped, so that all STM stops then.**
 With 2,000 shards a gateway that serves STM without pause keeps every shard making entries. That was not measured.

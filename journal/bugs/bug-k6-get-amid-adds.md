@@ -1,6 +1,6 @@
 # K6: a get gave a balance that the account never had
 
-> **Partly superseded** by [gets-take-no-locks.md](gets-take-no-locks.md): such a get no longer takes a lock.
+> **Partly superseded** by [gets-take-no-locks.md](../gets-take-no-locks.md): such a get no longer takes a lock.
 
 **Found by** an independent, model-run test of the documented limits, at 13fd760d.
 

@@ -1,6 +1,6 @@
 # L1240: a longer history lost old versions
 
-> **Partly superseded** by [what-has-expired.md](what-has-expired.md): the option that was chosen here lost versions too. It was found by reading, and shown in the simulator.
+> **Partly superseded** by [what-has-expired.md](../what-has-expired.md): the option that was chosen here lost versions too. It was found by reading, and shown in the simulator.
 
 A server that has filled follows the shard's chain of versions backwards. It judges by the charter which values and versions have expired, so that no supplier can make it pass over one.
 Then the firms make `history-window` or `history` longer. The next server that fills wants what every other had rightly dropped, and asks for it until the new term has passed too.

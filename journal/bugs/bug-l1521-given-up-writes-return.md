@@ -1,6 +1,6 @@
 # L1521: restoring a backup from before a lossy `recover` brings given-up writes back
 
-> **Partly superseded** by [asking-about-restores.md](asking-about-restores.md): the bug is mended.
+> **Partly superseded** by [asking-about-restores.md](../asking-about-restores.md): the bug is mended.
 
 **Found by** the project's own scenarios and simulator.
 

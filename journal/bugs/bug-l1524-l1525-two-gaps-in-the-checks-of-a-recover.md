@@ -7,7 +7,7 @@ The old leader returns, and cannot reach the stand-in. Its abandoned tail counte
 Nor did [the advice wait](bug-l1002-l1004-advice-that-loses-writes.md), because the stand-in's ledger was no longer than that tail. The new era lacked acknowledged writes.
 
 The advice now also waits for each server that has a later receipt than the best disk. Once the best disk has seen that receipt, it sets its tail aside.
-[The model](../model/salvage.go) led to this, when it was first given gleaning and salvage. Random outages had missed it in 1,800 seeds.
+[The model](../../model/salvage.go) led to this, when it was first given gleaning and salvage. Random outages had missed it in 1,800 seeds.
 Test: `TestAnAbandonedTailHidesNoStandInsWrites`.
 
 **L1525.** [The commands](bug-l643-slips-in-a-recovery.md) refused a named base if the shard served, or if it was not that of the best disk. But disks are ranked only in a disaster.

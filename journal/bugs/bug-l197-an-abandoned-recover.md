@@ -8,7 +8,7 @@
 
 **Cause.** The council takes whatever a quorum has signed. The named servers began at once, and the evictions kept the members from closing their epoch.
 
-**Fix.** Members that hear of it close their epoch, which voids it. The named servers wait for that, two of them must sign, each while it is in force by its own clock, and the evictions only drain. [leases.md](leases.md) has the design, its cost and what remains.
+**Fix.** Members that hear of it close their epoch, which voids it. The named servers wait for that, two of them must sign, each while it is in force by its own clock, and the evictions only drain. [leases.md](../leases.md) has the design, its cost and what remains.
 
 **Why not before rules 4.** Old programs must agree on who is evicted, and on which blocks are valid.
 So there the evictions act at once, and an upgraded server leaves the `recover` unused if its own amendment evicts a member. The shard stops and loses nothing, until the firms name a survivor or sign it again.

@@ -13,6 +13,6 @@ Under earlier rules members refuse calls with an idempotency key while one's clo
 
 **Cost.** Memos outlast an outage by its length. Under earlier rules such calls wait until the slow member is replaced or set right.
 
-**Since then** shards go by [the union's time](the-unions-time.md), and [L3002](bug-l3002-half-of-the-clocks-slow.md) has the present guard, with its limit.
+**Since then** shards go by [the union's time](../superseded/the-unions-time.md), and [L3002](bug-l3002-half-of-the-clocks-slow.md) has the present guard, with its limit.
 
 **Tests.** `TestAMemoOutlastsALeapOfTheClock`, `TestARepeatAppliesOnceThoughTwoClocksWereADayBehind` and `TestARepeatAppliesOnceThoughAMembersClockWasADayBehind`.

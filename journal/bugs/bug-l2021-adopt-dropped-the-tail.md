@@ -1,6 +1,6 @@
 # L2021: `adopt` set acknowledged writes aside where it promised to refuse
 
-> **Partly superseded** by [origins-of-a-successors-bases.md](origins-of-a-successors-bases.md): the succession now says whether a leader's disk was weighed.
+> **Partly superseded** by [origins-of-a-successors-bases.md](../origins-of-a-successors-bases.md): the succession now says whether a leader's disk was weighed.
 
 **Found by** an independent, model-run test of the tools for disasters, at 13fd760d.
 

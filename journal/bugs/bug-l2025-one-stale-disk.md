@@ -12,4 +12,4 @@
 
 **Cost.** With one disk left the command warns, even where nothing is lost.
 
-**Tests.** `TestAReplacedMembersDiskMakesNoShardWhole` and `TestTwoDisksThatARecoverLeftBehindMakeNoShardWhole`. Two tests that demanded the old verdict were [replaced](replaced-tests.md).
+**Tests.** `TestAReplacedMembersDiskMakesNoShardWhole` and `TestTwoDisksThatARecoverLeftBehindMakeNoShardWhole`. Two tests that demanded the old verdict were [replaced](../superseded/replaced-tests.md).

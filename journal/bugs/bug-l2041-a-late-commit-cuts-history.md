@@ -6,7 +6,7 @@ A transaction committed after an outage, at its old revision. Once that had expi
 
 A fill followed the shard's chain only to the first expired revision. The chain is in the ledger's order, so unexpired versions lay behind it.
 
-[The horizon](what-has-expired.md) now stays behind by as much as a commit was late. Under earlier rules it stays an hour behind, and a copy whose fill has ended at a transaction's version makes no claims about what may lie behind that.
+[The horizon](../what-has-expired.md) now stays behind by as much as a commit was late. Under earlier rules it stays an hour behind, and a copy whose fill has ended at a transaction's version makes no claims about what may lie behind that.
 Versions are kept that much longer.
 
 Tests: `TestALateCommitHidesNoVersionsFromAFill` and `TestACommitThatIsHoursLateHidesNoChanges`.

@@ -8,6 +8,6 @@
 
 **Cause.** A succession named no era for its bases, so `adopt` compared only indexes. A cut-off leader's abandoned tail did the same within one era.
 
-**Fix.** [Each base has an origin](origins-of-a-successors-bases.md), and a disk with a receipt of a later epoch is refused.
+**Fix.** [Each base has an origin](../origins-of-a-successors-bases.md), and a disk with a receipt of a later epoch is refused.
 
 **Tests.** `TestNoDiskIsAdoptedOntoAnAbandonedBranch` and `TestNoDiskIsAdoptedOntoAnAbandonedTail`.

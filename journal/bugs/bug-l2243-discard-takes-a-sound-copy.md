@@ -8,6 +8,6 @@
 
 **Cause.** `adopt` took the era of the newest `recover`, used or not, for that of the base. The copies thus counted as of an earlier era, which `discard` takes.
 
-**Fix.** A copy is proven if it can begin at the base, or is of [the base's own era](origins-of-a-successors-bases.md).
+**Fix.** A copy is proven if it can begin at the base, or is of [the base's own era](../origins-of-a-successors-bases.md).
 
 **Test.** `TestNoAdoptedCopyThatIsSoundIsDiscarded`.

@@ -8,6 +8,6 @@
 
 **Cause.** The disk took "I have been described" for "the base was chosen with my description".
 
-**Fix.** That mark is gone. [The succession says](origins-of-a-successors-bases.md) whether it has left a leader's last entries out knowingly.
+**Fix.** That mark is gone. [The succession says](../origins-of-a-successors-bases.md) whether it has left a leader's last entries out knowingly.
 
 **Test.** `TestALeadersDiskThatWasDescribedAndLeftOutIsRefused`.

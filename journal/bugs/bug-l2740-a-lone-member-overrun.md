@@ -1,6 +1,6 @@
 # L2740: a `recover` emptied shards whose surviving member was back, and was supplying
 
-> **Current.** Fixed. The mend below has since given way to [one rule](one-rule-for-disks.md).
+> **Current.** Fixed. The mend below has since given way to [one rule](../one-rule-for-disks.md).
 
 **Found by** an independent, model-run test of the operator's tools, at e2e232e6. It is a rest of [L197](bug-l197-an-abandoned-recover.md).
 

@@ -2,7 +2,7 @@
 
 > **Current.** Fixed.
 
-**Found by** [the sequences of disasters](sequences-of-disasters.md), in 12 of 1,000.
+**Found by** [the sequences of disasters](../sequences-of-disasters.md), in 12 of 1,000.
 
 **How it showed.** Two members lost their disks, and the stand-in its key. A former member had the records. The advised base ended at the stand-in's last receipt, and lacked writes that its disk held.
 

@@ -2,7 +2,7 @@
 
 > **Current.** Fixed.
 
-**Found by** [the sequences of disasters](sequences-of-disasters.md), in 5 of 1,000.
+**Found by** [the sequences of disasters](../sequences-of-disasters.md), in 5 of 1,000.
 
 **How it showed.** A shard was restored from one server's backup. That server's own disk then turned up, and set its acknowledged tail aside with no word.
 

@@ -2,7 +2,7 @@
 
 > **Current.** Fixed.
 
-**Found by** [the sequences of disasters](sequences-of-disasters.md), in 4 of 1,000.
+**Found by** [the sequences of disasters](../sequences-of-disasters.md), in 4 of 1,000.
 
 **How it showed.** The restore lacked the member's last writes, which is [L641](bug-l641-base-behind-the-disks.md). Its copy then went on without them, and was not reported.
 

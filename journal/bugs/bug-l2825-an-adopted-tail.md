@@ -2,7 +2,7 @@
 
 > **Current.** Fixed.
 
-**Found by** [the sequences of disasters](sequences-of-disasters.md).
+**Found by** [the sequences of disasters](../sequences-of-disasters.md).
 
 **How it showed.** The disk came late, was adopted with no word, and dropped the last trace of acknowledged writes.
 

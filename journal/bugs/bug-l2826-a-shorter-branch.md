@@ -2,7 +2,7 @@
 
 > **Current.** Fixed for the advice.
 
-**Found by** [the sequences of disasters](sequences-of-disasters.md).
+**Found by** [the sequences of disasters](../sequences-of-disasters.md).
 
 **How it showed.** A second restore went back to a long ledger from before the first. A third used a backup from between the two, and its writes came back unannounced.
 

@@ -1,6 +1,6 @@
 # L2960: a `recover` emptied shards beside a surviving stand-in
 
-> **Current.** Fixed. The mend below has since given way to [one rule](one-rule-for-disks.md).
+> **Current.** Fixed. The mend below has since given way to [one rule](../one-rule-for-disks.md).
 
 **Found by** an independent, model-run test of the fixes to restores, at 04bf970e. It is a rest of [L2740](bug-l2740-a-lone-member-overrun.md).
 

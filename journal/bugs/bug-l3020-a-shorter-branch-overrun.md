@@ -8,7 +8,7 @@
 
 **Causes.** `mayGiveMore` compared the indexes of two branches. And `wasKept` looked at the receipts from the last entry that the records had run. A trace showed records at entry 100 and their last receipt at 98, so it saw none, and took the copy for kept.
 
-**Fix.** Servers and commands now go by [one rule](one-rule-for-disks.md), which ranks receipts by era first. `wasKept` begins no later than the receipt whose records the copy holds.
+**Fix.** Servers and commands now go by [one rule](../one-rule-for-disks.md), which ranks receipts by era first. `wasKept` begins no later than the receipt whose records the copy holds.
 A first mend awaited only a full member on its own disk, and left a backup of the shorter branch to be overrun.
 
 **Tests.** `TestNoEraBeginsBesideAMemberOfAShorterBranch`, `TestNoEraBeginsBesideABackupOfAShorterBranch` and `TestAnOverrunMemberOfAShorterBranchIsFrozen`. On real processes the restore now waits.

@@ -8,6 +8,6 @@
 
 **Cause, by reading.** `hasRecordsBeyondBase` left out unproven records, and with no member left nothing can prove them.
 
-**Fix.** Servers and commands now go by [one rule](one-rule-for-disks.md), under which such records are a base.
+**Fix.** Servers and commands now go by [one rule](../one-rule-for-disks.md), under which such records are a base.
 
 **Test.** `TestNoEraBeginsEmptyBesideABackupOfAnEarlierEra`. On real processes the restore now waits.

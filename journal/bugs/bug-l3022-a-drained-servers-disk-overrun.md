@@ -8,6 +8,6 @@
 
 **Cause, by reading.** `noteSurvivors` heard only the servers that have a place in the shard. The commands ask every server, but only before the `recover` is published.
 
-**Fix.** The named servers ask every server, and go by the commands' [one rule](one-rule-for-disks.md). Any rogue can now hold a restore up until it is evicted.
+**Fix.** The named servers ask every server, and go by the commands' [one rule](../one-rule-for-disks.md). Any rogue can now hold a restore up until it is evicted.
 
 **Test.** `TestNoEraBeginsEmptyBesideADrainedServersBackup`. On real processes the restore now waits.

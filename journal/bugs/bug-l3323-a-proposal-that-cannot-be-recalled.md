@@ -7,7 +7,7 @@
 **How it showed.** The council lost its quorum just as the named servers proposed an empty era. A backup with every key started, and `status` said that the restore waited for it.
 When the quorum returned, the era began: in 3 runs of 3.
 
-**Cause.** [The census](one-rule-for-disks.md) stops the servers from repeating the proposal, but the councillors keep it.
+**Cause.** [The census](../one-rule-for-disks.md) stops the servers from repeating the proposal, but the councillors keep it.
 
 **The first attempt.** Councillors dropped a new era's proposal that had not been repeated for 5 s. The era still began in 1 run of 3, most likely as the proposal was in a block by then.
 We argued that no fix could be whole, since a block cannot be recalled. That is true, and beside the point: an era costs nothing until it serves.

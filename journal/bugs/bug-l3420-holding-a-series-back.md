@@ -8,7 +8,7 @@
 
 **Cause.** The fix of [L3360](bug-l3120-two-series.md) reported another series' key though it was the same, but not if it was deleted, or the export a full one.
 
-**Fix.** An import that leaves such a key as it is [writes its newest revision into the other series' bookmark](../internal/gateway/loadseries.go). That series then refuses changes that end earlier, before it writes anything.
+**Fix.** An import that leaves such a key as it is [writes its newest revision into the other series' bookmark](../../internal/gateway/loadseries.go). That series then refuses changes that end earlier, before it writes anything.
 If that bookmark is unfinished, or the gateway lacks the right, the key is reported.
 
 | Also weighed | Why not |

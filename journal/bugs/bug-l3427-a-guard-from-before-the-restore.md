@@ -10,7 +10,7 @@ as the first call of a client with an old charter, through a gateway that had be
 **Cause.** A client checked such comparisons once, by the charter that it had. Unlike a write, a transaction's step is not tied to an era.
 And a restore under rules 4 ended the refusal, though a version leaps only at its key's next put.
 
-**Fix.** A transaction that compares a version is [prepared only in an era that its check knew of](../internal/session/txnrestored.go). Members shed one from an earlier era.
+**Fix.** A transaction that compares a version is [prepared only in an era that its check knew of](../../internal/session/txnrestored.go). Members shed one from an earlier era.
 Its client lets that attempt lapse, and checks again. One that compares values checks again after each read. The refusal no longer ends, but for versions that have leapt.
 
 **Cost.** Such a call can take 1.5 s longer, once. Through a gateway of 13fd760d it ends as "unknown". A leader of 13fd760d sheds nothing, so a paused gateway is safe only once that is upgraded.

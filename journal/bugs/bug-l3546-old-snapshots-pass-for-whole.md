@@ -1,6 +1,6 @@
 # L3546: old snapshots of disks pass for a whole succession
 
-> **Partly superseded** by [asking-about-restores.md](asking-about-restores.md): the bug is mended.
+> **Partly superseded** by [asking-about-restores.md](../asking-about-restores.md): the bug is mended.
 
 **Found by** an independent, model-run test of the fix of [H3542](bug-h3542-versions-refused-in-a-whole-successor.md). A review found the case of rules 4, in the simulator.
 

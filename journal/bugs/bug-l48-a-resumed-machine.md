@@ -8,7 +8,7 @@
 
 **Cause.** Three members needed nobody else to serve. A machine that noticed a pause asked two other firms for its seals, and the rogue and the third member were two.
 
-**Fix.** After a pause of over 2 s, or the loss of all its peers, a server also waits for five councillors of eight, who hold its seals. And the third member's [lease](leases.md) runs out.
+**Fix.** After a pause of over 2 s, or the loss of all its peers, a server also waits for five councillors of eight, who hold its seals. And the third member's [lease](../leases.md) runs out.
 
 **Cost.** While four councillors of eight are away, such a pause stops a server as a restart does.
 

@@ -1,6 +1,6 @@
 # L560: an evicted server with the last copy could not be a survivor
 
-> **Current.** Fixed. It is [L127](bug-l127-early-eviction-of-the-last-copy.md) in the third design.
+> **Current.** Fixed. It is [L127](../superseded/bug-l127-early-eviction-of-the-last-copy.md) in the third design.
 
 **How it showed.** All three members go down, and the firms evict one, which they take for dead. It returns with its disk, and the other two without theirs. The council certified a `recover` that named it, and nothing followed. The whole shard was lost, to two lost disks.
 

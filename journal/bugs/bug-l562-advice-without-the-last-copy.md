@@ -1,6 +1,6 @@
 # L562: `status` advised an empty base while the last copy was merely down
 
-> **Current.** Fixed. It is [L133](bug-l133-waiver-without-the-last-disk.md) in the third design.
+> **Current.** Fixed. It is [L133](../superseded/bug-l133-waiver-without-the-last-disk.md) in the third design.
 
 **How it showed.** A member is down and has a stand-in. The other two lose their disks. `status` printed a `recover` with the base `empty`.
 

@@ -15,7 +15,7 @@ That cost a second `recover`. If it lied to the named servers too, they waited f
 | The named servers stop waiting after 12 s | Built and undone. They overran an honest backup with nobody deciding (`TestNoTimeOutPassesOverADiskThatSuppliesNothing`) |
 | A `recover` with a second base, for use after a time-out | The same, and the charter would not say which base was used |
 | Advise a base only once a second firm has fetched it | It costs a whole fill before every advice |
-| Pass over a server that two firms have asked in vain, if the firms sign that | Chosen. It became bearable with [salvage](salvage.md), as a mistake now loses nothing |
+| Pass over a server that two firms have asked in vain, if the firms sign that | Chosen. It became bearable with [salvage](../salvage.md), as a mistake now loses nothing |
 
 **Fix.** The shard's home servers already fetch what they can. Each now reports whom it has asked three times over two seconds, since it last got anything.
 If two firms say so of a server whose receipt nobody else has the records for, the commands leave that disk out. They say so, and write `/without:SERVER` into the `recover`. The named servers then do not wait for it.

@@ -21,7 +21,7 @@ Under earlier rules the commands refuse a lossy `recover` that is dated before i
 **Cost.** Eight bytes in a recovered shard's header. Under earlier rules, a `recover` must be drafted again if most members restart meanwhile.
 
 **A second slow clock.** The members' time is at most a second after the slowest of three, so the bug returned if a member was as slow as the drafter, or a rogue said so.
-Now a leader gives a new era no time while [the union's](the-unions-time.md) is in doubt. The shard's transactions and listings wait meanwhile.
+Now a leader gives a new era no time while [the union's](../superseded/the-unions-time.md) is in doubt. The shard's transactions and listings wait meanwhile.
 
 **Earlier rules** have no room in the state for that time, and the commands' check fails if the members are gone. So each member refuses revisions below the first entry of the era that it has run, but at most those of the hour in which the `recover` could take effect.
 After two members have restarted or been replaced, more of that hour is thus "compacted" than need be ([H3368](bug-h3368-restarts-after-a-restore.md)).

@@ -8,7 +8,7 @@
 
 **Cause.** The transfer's revision is its highest proposal. While it is only prepared at C, that shard's clock is still below it, and adds share the lock. So the later deposit gets a lower revision.
 
-**Fix.** A shard goes by [the union's time](the-unions-time.md), so the later deposit's revision is the higher.
+**Fix.** A shard goes by [the union's time](../superseded/the-unions-time.md), so the later deposit's revision is the higher.
 
 **Left.** That time's limits. To need no clock, an add would have to wait for those that are undecided when it comes, and the first deposit's answer for the transfer. Payments between two busy accounts would then wait for each other in a ring.
 

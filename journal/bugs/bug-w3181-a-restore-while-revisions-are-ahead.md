@@ -2,7 +2,7 @@
 
 > **Current.** Fixed.
 
-**Found by** reading [W2026's refusal](bug-w2026-a-drafters-slow-clock.md) against [the union's time](the-unions-time.md), and then a scenario.
+**Found by** reading [W2026's refusal](bug-w2026-a-drafters-slow-clock.md) against [the union's time](../superseded/the-unions-time.md), and then a scenario.
 
 **How it showed.** Most clocks had once run eight hours fast. After a restore under rules 1, a listing at a lost write's revision gave the old value.
 

@@ -8,7 +8,7 @@
 
 **Cause.** The three could not tell a council that is down from one that has begun a new era.
 
-**Fix.** A lease from five councillors of eight, which the new era outlasts. [leases.md](leases.md) has the argument.
+**Fix.** A lease from five councillors of eight, which the new era outlasts. [leases.md](../leases.md) has the argument.
 
 **Cost.** Shards stop when half the councillors have been away for the lease, and such a `recover` can wait as long.
 

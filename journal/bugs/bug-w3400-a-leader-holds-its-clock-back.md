@@ -1,6 +1,6 @@
 # W3400: a leader that holds its clock back puts a payment before an earlier add
 
-> **Current.** Mended by [the deciding shard](the-deciding-shard.md), which commits above the stamps of all votes.
+> **Current.** Mended by [the deciding shard](../the-deciding-shard.md), which commits above the stamps of all votes.
 
 **Found by** an independent, model-run check of clients' records, beside the rogue `freeze-clock`.
 

@@ -1,6 +1,6 @@
 # Abusing amendments and moves
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [third-signature.md](third-signature.md) and [verify-then-act.md](verify-then-act.md): one firm can no longer make rival moves, and a stream's age and backing a snapshot are gone. The other mends stand, and what members do about two firms' rivals is now in `internal/dispute/conflicts.go`.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [third-signature.md](third-signature.md) and [verify-then-act.md](verify-then-act.md): one firm can no longer make rival moves, and a stream's age and backing a snapshot are gone. The other mends stand, and what members do about two firms' rivals is now in `internal/dispute/conflicts.go`.
 
 Amendments and moves were attacked by someone who had not written them, first as one firm and then as two. No attack gave
 a proof against an honest server. Each row has a test that failed before its fix, in
@@ -55,7 +55,7 @@ Two stayers can always sign two moves, so the question is what members do then. 
   members keep different lineages again.
 - **Make a rival a third kind of proof.** An honest stayer that loses its disk can certify twice.
 - **Follow the first, and excuse silence once a rival is seen** (chosen; `internal/witness/rivals.go`). The split lasts
-  until a waiver, and [the threat model](../docs/threat-model.md) says so. We first stopped delivering the shard's
+  until a waiver, and [the threat model](../../docs/threat-model.md) says so. We first stopped delivering the shard's
   challenges at all, which would have let old keys stall an honest shard's audits.
 
 ## A successor that hears only one stayer

@@ -1,6 +1,6 @@
 # Every Txn on one key, from one condition
 
-> **Superseded** by [coordinator.md](coordinator.md): shards now run transactions, and only a comparison of a value still reads first.
+> **Superseded** by [coordinator.md](../coordinator.md): shards now run transactions, and only a comparison of a value still reads first.
 
 **The problem.** A shard knows one condition: that a key is at a given revision. So the gateway took one shape of Txn. Comparing a value or a version, `prev_kv` and etcd's own
 `concurrency.STM` all failed. STM fails even on one key, as it reads through a Txn with no comparison, and commits with two.

@@ -1,6 +1,6 @@
 # The baseline
 
-> **Superseded** by [verify-then-act.md](verify-then-act.md): these figures are of the first design. [performance.md](../docs/performance.md) has later ones.
+> **Superseded** by [verify-then-act.md](verify-then-act.md): these figures are of the first design. [performance.md](../../docs/performance.md) has later ones.
 
 Later versions are measured against commit **507c4ca**, the first whole store with its benchmark.
 

@@ -1,6 +1,6 @@
 # A1: a new key on its old directory got an honest server convicted
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. After `rotate-key`, a server was started with its new key on its old directory. In seat 0 it signed the old key's entries when a rogue asked for them, which was a valid proof against it. In another seat it stopped for good.
 

@@ -1,6 +1,6 @@
 # A10: a fork that was made while a witness was cut off ended only in suspicion
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Witnesses compare the signatures that they could not verify, too.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Witnesses compare the signatures that they could not verify, too.
 
 **How it showed.** Found by the review of fc58454. A rogue forked while one witness was cut off, and afterwards withheld the segments that it needed. In nine runs of fourteen there was no proof.
 

@@ -1,6 +1,6 @@
 # A11: a revoked client or an evicted server still wrote to logs, and read them
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. A revoked client added 13,000 entries a second to an honest log, and was sent writes from after its revocation. An evicted server could audit any shard for ever.
 
@@ -9,7 +9,7 @@
 **The fix.** One check, `frame.Admitted` (`internal/frame/door.go`), comes before every handler, at servers and clients. Such a member may learn of amendments and forks, have signatures compared, answer what it is asked, and pass on a move. An evicted server may do more only in the shards where it still has a seat. Its frames never reach the admission queue, and all such members have one share between them, apart from their firms'. A frame that is turned away is answered with the charter's digest. So an honest client soon knows why, ends its calls with that reason, and drops its challenges.
 
 Some shares were missed at first. By false proofs a revoked key could have its firm's segments ignored, so that the firm's honest servers were suspected. And it kept its firm's memory in the transport, by frames that it never finished.
-Those shares now go by `frame.ShareOf` (`internal/frame/door.go`), and the connections that it made before are [ended](../internal/transport/standing.go).
+Those shares now go by `frame.ShareOf` (`internal/frame/door.go`), and the connections that it made before are [ended](../../internal/transport/standing.go).
 
 **Tests.** The tests of `internal/server/door_test.go`; loop `TestRevokedClientTakesNothingOfItsFirmsShares`; transport `TestRevokedKeyKeepsNothingOfItsFirmsAccounts`.
 

@@ -1,6 +1,6 @@
 # A12: one server's word defeated the check before a switch of rules
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Only the amendment itself shows that it is spreading.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Only the amendment itself shows that it is spreading.
 
 **How it showed.** Found by the review of fc58454. A server put the hash of the pending amendment in its status. The switch was then published although another server had never answered.
 

@@ -1,6 +1,6 @@
 # A13: another firm replaced a key's imported history
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: An import believes a history only from a client that had the right to write its key when it made that history.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: An import believes a history only from a client that had the right to write its key when it made that history.
 
 **How it showed.** Found by the review of fc58454. A firm with no right to a key wrote `.imported/history/HASH` in the old union. The import stored its 3,000 invented versions under the importer's signature, and they crowded out the true one.
 

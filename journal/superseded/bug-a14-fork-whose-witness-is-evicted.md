@@ -1,6 +1,6 @@
 # A14: a fork went unproven if the only witness of one branch was evicted
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A successor inherits what the leaver has yet to compare, and an evicted witness is still compared with.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A successor inherits what the leaver has yet to compare, and an evicted witness is still compared with.
 
 **How it showed.** In seed 18536 of the simulator a rogue forked across a partition, and had one honest replica's seat moved. The firms evicted the other before the partition healed. Unconfirmed writes of the leaver's branch were undone, and there was no proof.
 

@@ -1,6 +1,6 @@
 # A15: a signature that came in another server's log was not compared
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: It is compared at once, or kept as a stray.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: It is compared at once, or kept as a stray.
 
 **How it showed.** A rogue forked, and one witness then caught up with the other's log, which held the rogue's signed messages of the other branch. That other server was then lost. The first had read both signatures, and had no proof.
 

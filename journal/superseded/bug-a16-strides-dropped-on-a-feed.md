@@ -1,6 +1,6 @@
 # A16: strides were dropped on the word of an unsigned feed
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: They are dropped only up to a commit that each peer has signed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: They are dropped only up to a commit that each peer has signed.
 
 **How it showed.** A follower fed the other a log in which it kept up, and signed none of it. That other dropped the strides which the feed had passed.
 

@@ -1,6 +1,6 @@
 # A17: a witness forgot a signature that it had verified
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Each batch stores all that it has verified.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Each batch stores all that it has verified.
 
 **How it showed.** A rogue showed its witnesses two branches, by signatures that came with no message. Both verified theirs, and lost power within five seconds. There was no proof.
 `TestForkIsProvenWithNoHelpFromTheRogue` had that case, and passed only because a periodic save fell before the crash.

@@ -1,6 +1,6 @@
 # A18: one rogue could have `status` ask for a waiver
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: It takes two holders.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: It takes two holders.
 
 **How it showed.** One holder said that it had lost data and could not join. `status` then called the shard lost, though it was serving, and printed a waiver that keeps every seat.
 Such a waiver lets the rogue go on from any disk, which can cost confirmed writes. In a shard that it had stopped, by withholding its grant, it could likewise choose the reasons `lost` and `differ`.

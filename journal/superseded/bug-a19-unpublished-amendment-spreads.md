@@ -1,6 +1,6 @@
 # A19: a restart spread an amendment that `publish` had refused
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A member leaves out what its file marks as unpublished.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A member leaves out what its file marks as unpublished.
 
 **How it showed.** `charter publish` refused an amendment. A server was then restarted on the same file, and soon every server had it. That would be so for a late waiver, or the eviction of the only whole copy.
 

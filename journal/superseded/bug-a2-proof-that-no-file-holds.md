@@ -1,6 +1,6 @@
 # A2: a proof that the verifier refuses
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: One set of bounds says what convicts, in memory and in a file alike, and proofs are kept on disk. It is open that a proof can pass 8 MiB.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: One set of bounds says what convicts, in memory and in a file alike, and proofs are kept on disk. It is open that a proof can pass 8 MiB.
 
 **How it showed.** Found by the review of fc58454. A member keeps the first proof against a server, and looks for no other. So a rogue got in first, with a proof against itself that no file could hold. It sent 25 MiB of signed junk as a segment; or a proof just
 under the limit of a file, which its own seat's move then pushed over; or 134,000 entries as one backfill, from which its witness built a trail that could not be read. Such a proof also stayed in every member's memory.
@@ -22,7 +22,7 @@ A bound with no room would let a rogue's clients keep an honest server from answ
 Nor can proofs alone be held to 8 MiB, while answers may be longer. In such a shard a rogue would then lie in its longest segments, and no proof of that would count.
 Nor would it help to refuse only what is padding, such as proof nodes that the replay does not read. A rogue can invent a first checkpoint over as deep a trie as it likes, and every node is then needed.
 
-The figure is the project's own: it has been in [the list of promises](../docs/promises.md) since the reference was made to close segments by their cost.
+The figure is the project's own: it has been in [the list of promises](../../docs/promises.md) since the reference was made to close segments by their cost.
 A trial with `segmentCost` at 3 MiB, and fewer writes in the sieges so that they fit, gave honest segments of 4.2 to 5.5 MB. So a bound of 7.2 MB may have room after all, and that is the next thing to try.
 It was not made, as two things are unchecked. A rogue's guilty entry may have 4 MiB, and a witness's proof with it must still fit. And a checkpoint of 1.5 MiB would make another due at every step.
 

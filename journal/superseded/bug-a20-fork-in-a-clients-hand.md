@@ -1,6 +1,6 @@
 # A20: a client held two signatures at one position, and there was no proof
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client compares the receipts that it holds with each other.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client compares the receipts that it holds with each other.
 
 **How it showed.** A server sent a client two signatures for one position, in a stream that its witnesses do not follow. A minute later the client had dropped both, and the server was trusted.
 

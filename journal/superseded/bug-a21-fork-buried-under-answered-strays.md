@@ -1,6 +1,6 @@
 # A21: half of a fork was pushed out by other signatures
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: No [stray](strays.md) is dropped to make room, not even one that its server has answered for.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: No [stray](strays.md) is dropped to make room, not even one that its server has answered for.
 
 **How it showed.** While its witnesses were apart, a rogue signed a second branch for one of them, admitted losing that stream, and sent 12,000 more signatures in it. When the witnesses met there was no proof.
 

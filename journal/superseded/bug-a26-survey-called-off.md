@@ -1,6 +1,6 @@
 # A26: a rogue called off the survey that would have dated its lie
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client asks the witnesses however silent a holder has been.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client asks the witnesses however silent a holder has been.
 
 **How it showed.** A leader let a call time out, and said nothing more to that client, which then stayed idle for longer than `retention`. The leader answered the next call with a false result
 [in released history](bug-a5-backdated-lie.md). Both witnesses were well, and it left no trace.

@@ -1,6 +1,6 @@
 # A27: a long invented run put off its liar's admission
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A server is suspected while its traces take longer than 20 s.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A server is suspected while its traces take longer than 20 s.
 
 **How it showed.** A rogue signed in a stream that nobody follows, at the end of 300 short segments from an invented checkpoint. Its witness [traced them back](bug-a5-backdated-lie.md#a-run-from-an-invented-checkpoint),
 and the rogue was trusted for longer than the promised minute.

@@ -1,6 +1,6 @@
 # A38: an honest server's old process was taken for a liar
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Only a result that no other firm has acknowledged counts as backdated.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Only a result that no other firm has acknowledged counts as backdated.
 
 **How it showed.** An honest server ran two processes, and a rogue follower kept the older one leading. Once the rogue was evicted, a client would not accept that process's results. One lay in history that the witnesses had released,
 so the client took it for [backdated](bug-a5-backdated-lie.md). It challenged the honest server, which could clear itself only by admitting a loss.

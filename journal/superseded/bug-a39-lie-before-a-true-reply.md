@@ -1,6 +1,6 @@
 # A39: a lie hid behind a true reply
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client hands over every result that lacks a second signature before it gives it up.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client hands over every result that lacks a second signature before it gives it up.
 
 **How it showed.** A rogue signed a false result into a stream that no witness follows, and then a true refusal. The witnesses challenged it for the refusal, it showed a correct run, and it stayed trusted.
 

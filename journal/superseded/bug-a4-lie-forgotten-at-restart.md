@@ -1,6 +1,6 @@
 # A4: a witness forgot a false message when it restarted
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Signatures that wait are on disk.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Signatures that wait are on disk.
 
 **How it showed.** Found by the review of fc58454. A witness lost power three seconds after a false message, and the rogue was never challenged for it.
 

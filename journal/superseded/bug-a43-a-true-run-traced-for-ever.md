@@ -1,6 +1,6 @@
 # A43: a rogue could keep an honest server's trace overdue for ever
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. No segment is traced twice.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. No segment is traced twice.
 
 **How it showed.** An honest server's second process had gone on unheard for 16 segments, which take four seconds to trace. Another firm brought a witness one more of its signatures each second.
 After 20 s the witness [suspected the server](bug-a27-long-invented-run.md), though it had met every challenge at once.

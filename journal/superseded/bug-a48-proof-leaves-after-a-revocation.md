@@ -1,6 +1,6 @@
 # A48: a proof left for a client that had just been revoked
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: What [A11](bug-a11-revoked-keys-still-served.md) had left.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: What [A11](bug-a11-revoked-keys-still-served.md) had left.
 
 **How it showed.** Seed 3114 of the simulator, at 8738175. A client asked for a deviation, which is a part of a log. The server then learnt that the client was revoked, and 30 ms later sent it the proof.
 

@@ -1,6 +1,6 @@
 # A49: a witness made a challenge that nobody could answer
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The fix of [H103](bug-h103-streams-that-a-witness-missed.md) brought it about.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The fix of [H103](bug-h103-streams-that-a-witness-missed.md) brought it about.
 
 **How it showed.** Seed 1002563 of the simulator, at 04a8ca4. An honest witness sent an audit challenge from position 178 to position 178, which its receiver refused as malformed.
 That receiver was a rogue. An honest one could not have answered either, and would have stayed suspected.

@@ -1,6 +1,6 @@
 # A5: a lie in released history left nothing on the record
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client suspects the server for any such result: see [the rule as it is now](#a-result-with-one-signature). It is open that a false message or refusal leaves no trace.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client suspects the server for any such result: see [the rule as it is now](#a-result-with-one-signature). It is open that a false message or refusal leaves no trace.
 
 **How it showed.** A rogue signed a false value for a fresh read at a released position, or in a made-up stream with a lower number. Nobody acted on it, and the rogue stayed trusted.
 

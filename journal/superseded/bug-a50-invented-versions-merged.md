@@ -1,12 +1,12 @@
 # A50: an import merged invented versions with an export's own
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Another client's versions of the exported union count only if they verify.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Another client's versions of the exported union count only if they verify.
 
 **How it showed.** In an attack on [A13](bug-a13-imported-history-replaced.md). In the importing union, a firm that may write a key left 3,000 versions of it in the exported union's name. The import stored them under its own signature, and dropped the true one for lack of room.
 
 **Cause.** Such versions were refused from within the export, but not from the record that the import found.
 
-**Fix** ([import.go](../internal/transfer/import.go)). If another client wrote that record, its versions of the exported union must pass the verifier's check. Otherwise the record is ignored, and counted.
+**Fix** ([import.go](../../internal/transfer/import.go)). If another client wrote that record, its versions of the exported union must pass the verifier's check. Otherwise the record is ignored, and counted.
 
 **Test.** `TestInventedVersionsOfTheExportedUnionAreNotMergedWithTrueOnes`.
 

@@ -1,6 +1,6 @@
 # A53: a lie was backdated to just after an old survey
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Calls wait for a new survey once the last is three quarters of `retention` old.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Calls wait for a new survey once the last is three quarters of `retention` old.
 
 **How it showed.** In an attack on [A26](bug-a26-survey-called-off.md). A client was idle for just under `retention`, and then called without waiting for a survey. The leader held its answer for two seconds, until what it had logged after the last survey was released.
 It signed a false result there, which left no trace.

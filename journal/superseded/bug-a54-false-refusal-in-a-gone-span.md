@@ -1,6 +1,6 @@
 # A54: a false refusal hid among true ones
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client gives up nothing that it did not accept until the witness has that very signature, or needs none.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client gives up nothing that it did not accept until the witness has that very signature, or needs none.
 
 **How it showed.** As [A39](bug-a39-lie-before-a-true-reply.md), but the lie was a refusal. The rogue showed a correct run for the last reply of the span, and stayed trusted.
 

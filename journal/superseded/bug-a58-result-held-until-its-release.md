@@ -1,6 +1,6 @@
 # A58: a false result that is held until its release left no trace
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A result that no second firm has signed counts against its server, however late it comes.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A result that no second firm has signed counts against its server, however late it comes.
 
 **How it showed.** The rogue held back its answer to a call until what it logged after the client's last survey was released. It then signed a false result there. It was suspected only for as long as it left the call unanswered.
 That is what [A53](bug-a53-survey-nearly-out-of-date.md) had left. Nobody acted on the result.

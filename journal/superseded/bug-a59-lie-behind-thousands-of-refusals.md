@@ -1,6 +1,6 @@
 # A59: thousands of true refusals put off the proof of a false one
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is what [A54](bug-a54-false-refusal-in-a-gone-span.md) has left.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is what [A54](bug-a54-false-refusal-in-a-gone-span.md) has left.
 
 **How it shows.** In a stream that nobody follows, a rogue signs a false refusal with 1,500 true ones on either side. The proof comes after more than a minute. If that stream is released first, as under a short `retention`, none comes.
 

@@ -1,6 +1,6 @@
 # A63: a revoked client was shown a write from after its revocation
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The asker's standing is looked at again when its turn comes.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The asker's standing is looked at again when its turn comes.
 
 **How it showed.** In an attack on [A48](bug-a48-proof-leaves-after-a-revocation.md). A client delivered eight audit challenges just before it was revoked. They were answered one at a time, and the later answers had a key that was written afterwards.
 

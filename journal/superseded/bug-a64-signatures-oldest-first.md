@@ -1,6 +1,6 @@
 # A64: signatures that came oldest first had an honest server suspected
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A witness also remembers where a traced segment ends.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A witness also remembers where a traced segment ends.
 
 **How it showed.** In an attack on [A43](bug-a43-a-true-run-traced-for-ever.md). An honest server's second process had gone on unheard for 60 segments, which take 15 s to trace. Another firm brought a signature from each, oldest first and two a second.
 The tracing took 30 s, and the witness suspected the server for the last 10.

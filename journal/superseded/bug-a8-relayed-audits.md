@@ -1,6 +1,6 @@
 # A8: relayed audit challenges kept an honest server suspected
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. A rogue handed each client an audit challenge for another segment. Of 100 clients, 46 suspected the honest server at once, and it lost the lead. With 400 that went on for minutes.
 

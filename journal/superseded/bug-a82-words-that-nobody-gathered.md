@@ -1,6 +1,6 @@
 # A82: an unanswered audit challenge could fail to reach any gateway
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A developer saw `TestAudits` fail once, on a crowded machine. `ledgerwatch audit` had left a challenge open, and three servers suspected its server. A minute later the gateway still had no evidence.
 The next 36 runs passed, so the cause was found by reading, and then shown by a test.

@@ -1,6 +1,6 @@
 # A9: receipts kept a returning witness from filling its gap
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The reasons to challenge a server take turns.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The reasons to challenge a server take turns.
 
 **How it showed.** Found by the review of fc58454. With no rogue, a witness that had skipped over two streams made 2,608 challenges for a log of 55 segments, and still lagged after ten minutes.
 

@@ -1,6 +1,6 @@
 # A90: a server that has lost no disk can admit a loss
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is the price of [L182](bug-l182-leaver-erases-the-third-copy.md), and the simulator found it, at seed 450. No write is lost by it, and nobody is proven guilty.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is the price of [L182](bug-l182-leaver-erases-the-third-copy.md), and the simulator found it, at seed 450. No write is lost by it, and nobody is proven guilty.
 
 **How it shows.** A leaver is invited back, and puts its copy aside. A waiver comes before it is refilled, so it goes back to that copy. A witness that asks for the log in between gets an admission of loss, which stays on that server's record.
 

@@ -1,6 +1,6 @@
 # C1: one frame of evidence took gigabytes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A replay is of one segment and makes a bounded number of nodes, and a member judges one supposed proof at a time.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A replay is of one segment and makes a bounded number of nodes, and a member judges one supposed proof at a time.
 
 **How it showed.** Found by the review of fc58454. A segment of 3 MiB began from an invented trie whose keys lay 63 nodes deep, and wrote them again and again. To judge it took 1.5 GiB. With a lie at its end it was a proof, so
 honest members passed it on, replayed all the copies at once, and did so again at every start.

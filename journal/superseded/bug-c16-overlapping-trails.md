@@ -1,6 +1,6 @@
 # C16: a rogue witness filled a successor's disk with one trail
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: What is inherited of a stream takes at most four times the room of its digests.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: What is inherited of a stream takes at most four times the room of its digests.
 
 **How it showed.** A successor [asked for trails](bug-a14-fork-whose-witness-is-evicted.md). The rogue answered each time with the same long and genuine one, which began one entry earlier than the last.
 For a log of 4,000 entries the successor stored 21 MB in some 20 seconds, and went on asking.

@@ -1,6 +1,6 @@
 # C2: a server that had lost many seats exited at every start
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. A server came back after 27 of its seats had moved. It stopped with "a batch of 1323154413 bytes is too large for the log", and again at every start.
 

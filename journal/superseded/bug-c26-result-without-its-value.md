@@ -1,6 +1,6 @@
 # C26: a result without its value was accepted again and again
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Each attempt of a call accepts one.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Each attempt of a call accepts one.
 
 **How it showed.** In an attack on [H53](bug-h53-records-pile-up-for-a-full-disk.md). A leader left the value out of a true result, and sent it a thousand times. The client kept each as a new result, queued a thousand records for a failing disk, and asked for the value 3,000 times.
 

@@ -1,6 +1,6 @@
 # C28: an answer was written to while it was being encoded
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** The race detector reported it twice in the runs of [H99](bug-h99-blamed-for-its-own-disk.md). The value that was written was the one already there, so we know of no wrong frame.
 

@@ -1,6 +1,6 @@
 # C3: a witness kept every padded feed in memory
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. A follower ran correctly, and padded each run of its feed with 8 MiB. After 100 small writes its witness held 802 MiB, where the firm's share is 96.
 

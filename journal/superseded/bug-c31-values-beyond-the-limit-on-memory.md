@@ -1,6 +1,6 @@
 # C31: reads of large values took a server beyond `--memory-mib`
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The values of a batch, those for relayed calls, and the sum of the transport's accounts all follow the limit.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The values of a batch, those for relayed calls, and the sum of the transport's accounts all follow the limit.
 
 **How it showed.** In the black-box check's scenario `memory`, where 500 callers read values of a MiB. In three runs of seven a server had 385 to 459 MiB, with `--memory-mib 384`.
 The leader's heap had 179 MB of values that it had read for replies, 96 MB of their encoded copies, and 30 MB that it had fetched ahead.
@@ -18,14 +18,14 @@ After the fixes below, a like load of 500 readers for 15 s took no server beyond
 In simulated time one client's 64 reads of different values of a MiB then take 2.2 s, where they took 0.03 s, and 200 take 10.6 s, where they took 0.8 s.
 
 **Attacked since.** Values of up to 4 KiB were in no account, and 4,096 asks for one put 16 MiB in a batch for one firm. Now all over 256 bytes count (`TestSmallValuesOfABatchFitAShareOfMemory`).
-Values that are read ahead were in none either, which is [C32](bug-c32-values-read-ahead.md). And one firm could pass the lowest limits in other ways, which is [C33](bug-c33-one-firms-largest-frames.md).
+Values that are read ahead were in none either, which is [C32](bug-c32-values-read-ahead.md). And one firm could pass the lowest limits in other ways, which is [C33](../bugs/bug-c33-one-firms-largest-frames.md).
 
 ## The transport's accounts
 
 **Cause.** A firm's servers have one for sending and one for receiving, and its clients have those and one for connections. Each had a sixteenth of the limit, and at least room for the largest frame.
 They had no sum. With eight firms and 384 MiB, 480 MiB could wait to be sent.
 
-**Fix** ([account.go](../internal/transport/account.go)). The accounts of one kind share a pool, as large as four of them: a quarter of the limit, and at least 130 MiB. An account may hold only as much as it leaves free there,
+**Fix** ([account.go](../../internal/transport/account.go)). The accounts of one kind share a pool, as large as four of them: a quarter of the limit, and at least 130 MiB. An account may hold only as much as it leaves free there,
 but always 2.5 MiB. So a firm that fills both its accounts leaves room for another's largest frame. Two leave 8 MiB, which takes any ordinary frame. A frame that finds no room ends those that have stalled for 5 s, whoever sends them.
 
 Equal parts would not do: with eight firms, each would be under the largest frame unless the limit were over 2 GiB. Nor would turns at a reserve, which need a deadline that a slow, honest link can miss.

@@ -1,6 +1,6 @@
 # C32: values that were read ahead had no bound
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. At most 8 MiB of them wait to be taken in.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. At most 8 MiB of them wait to be taken in.
 
 **How it showed.** In an attack on [C31](bug-c31-values-beyond-the-limit-on-memory.md). All of 16 MiB of values that a test asked for were in memory beside a cache of 1 MiB. By arithmetic one frame of reads could hold 2 GiB so.
 Who found it is not recorded.

@@ -1,6 +1,6 @@
 # C4: one unasked receipt kept its whole parcel at a client
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. Each of a rogue's parcels repeated one true reply 4,095 times, and had one mark that no witness could compare. 140 marks kept 819 MiB of memory and 590 MiB of disk.
 

@@ -1,8 +1,8 @@
 # C41: appends to a server that was away took its peers beyond `--memory-mib`
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed for large values. An unanswered append that cannot be challenged for yet is let go.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed for large values. An unanswered append that cannot be challenged for yet is let go.
 
-**How it showed.** Found by a tester of [C33](bug-c33-one-firms-largest-frames.md), on real processes, with no rogue. Four servers shared two cores, and took 30 new values of 0.7 MB a second. One was paused for 45 s.
+**How it showed.** Found by a tester of [C33](../bugs/bug-c33-one-firms-largest-frames.md), on real processes, with no rogue. Four servers shared two cores, and took 30 new values of 0.7 MB a second. One was paused for 45 s.
 With `--memory-mib 384` another reached 391 MiB with 512 shards, and 434 with 768. With no fault the second union stayed at 205.
 
 **Cause.** A leader keeps the first unanswered message to each follower of each shard, to challenge for it. But it makes one challenge of a server at a time. So all the others waited, each with the frame that its value came in.

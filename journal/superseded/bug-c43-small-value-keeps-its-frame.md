@@ -1,6 +1,6 @@
 # C43: a small value in an unanswered append kept its frame in memory
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** Found by the developer of [C41](bug-c41-appends-kept-for-an-absent-server.md), by reading. The test below then showed it.
 

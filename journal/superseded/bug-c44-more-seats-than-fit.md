@@ -1,6 +1,6 @@
 # C44: a running server takes more seats than fit its limit on memory
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is what is left of [C42](bug-c42-limit-on-memory-ignores-seats.md), and was found by the developer of that fix. No fix has been tried yet.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is what is left of [C42](bug-c42-limit-on-memory-ignores-seats.md), and was found by the developer of that fix. No fix has been tried yet.
 
 **How it shows.** Moves or an amendment give a running server so many seats that it would refuse to start with them. It takes them, logs a warning, and may pass `--memory-mib`.
 

@@ -1,6 +1,6 @@
 # C5: a few marks kept all of a client's receipts on its disk
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. A rogue sent two marks a second. Every confirmed receipt stayed on the disk with them, and the next start loaded them all.
 

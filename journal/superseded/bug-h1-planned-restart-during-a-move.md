@@ -1,6 +1,6 @@
 # H1: a planned restart during a move stopped the shard for good
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A replica with no leader makes itself heard by both peers.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A replica with no leader makes itself heard by both peers.
 
 **How it showed.** Found by the review of fc58454. The server that was to leave came back from a planned stop, and joined on one grant while the other peer was cut off. The peer that had granted it then crashed. With all three up, the shard never served again.
 

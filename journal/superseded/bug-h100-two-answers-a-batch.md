@@ -1,6 +1,6 @@
 # H100: a server with a slow disk answered two challenges a batch
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Each firm has its own two places for small send challenges.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Each firm has its own two places for small send challenges.
 
 **How it showed.** In the runs of [H99](bug-h99-blamed-for-its-own-disk.md), answers to send challenges took 2 to 6 s where a batch took under one. Each challenge that waited was passed on to other members, who then queued too.
 

@@ -1,6 +1,6 @@
 # H101: a witness dropped its verified log before its clients could ask
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client has 15 s to collect a confirmation, however short `retention` is, and however late the confirmation comes.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client has 15 s to collect a confirmation, however short `retention` is, and however late the confirmation comes.
 
 **How it showed.** Three runs of the black-box check, whose `retention` is 3 s, gave up 13 to 30 true reads each, on a machine that withheld a third of its time.
 We stopped all their processes for up to 1.2 s at a time, and each of the three gave up reads again.

@@ -1,6 +1,6 @@
 # H102: reads are given up if their log is lost before a witness has replayed it
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed for a key that has not changed since. Open for one that has, where no fix is possible.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed for a key that has not changed since. Open for one that has, where no fix is possible.
 
 **How it shows.** A leader answers reads while one witness is down or behind, and then loses that part of its log with its disk. `Confirm` fails for those reads, though they were true. The black-box checks `farewell` and [`zombie`](bug-h105-displaced-stream-never-caught.md) showed it.
 Writes that changed their keys are confirmed, from the witness's own history.

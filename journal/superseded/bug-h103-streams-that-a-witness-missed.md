@@ -1,6 +1,6 @@
 # H103: reads were given up in streams that a witness had missed
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A witness follows a replaced line through its restarts. What is really lost is [H102](bug-h102-reads-of-a-lost-stream.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A witness follows a replaced line through its restarts. What is really lost is [H102](bug-h102-reads-of-a-lost-stream.md).
 
 **How it showed.** In the black-box check's `farewell` a witness is down, while a server restarts twice and is then put back on a copy of its disk. 878 true reads were given up in one run. Only 91 were in the stream that the copy lacked.
 

@@ -1,6 +1,6 @@
 # H104: an idle client waited for witnesses that were gone
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client whose witness has been silent for `patience` asks every server for news, in turn.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client whose witness has been silent for `patience` asks every server for news, in turn.
 
 **How it showed.** In a simulated run a client missed five amendments, and made no more calls. Its receipts waited for ever. Of the servers that it knew, only evicted ones were running, and they had the new charter.
 

@@ -1,6 +1,6 @@
 # H105: a witness fell far behind a displaced process
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: It follows as far as the third replica's verified log bears out, and fills a gap in that log at once.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: It follows as far as the third replica's verified log bears out, and fills a gap in that log at once.
 
 **How it showed.** The black-box check's `zombie` gave up 288 true reads: all that a displaced process had answered on one shard in twenty seconds. The rogue ended that process, and its log, before one witness had followed it.
 

@@ -1,6 +1,6 @@
 # H106: an import did not make up for a lost write of a value that its key had before
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
 
 **How it showed.** Found by a developer, in an attack on [W54](bug-w54-import-writes-a-record-twice.md). A series puts a key, deletes it, puts it and deletes it. A restore loses the last delete, and not the key's imported history.
 The series was imported again, and the key stayed, and was reported. Any value that recurs did the same.

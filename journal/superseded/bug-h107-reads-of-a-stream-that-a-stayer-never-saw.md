@@ -1,6 +1,6 @@
 # H107: true reads of a stream that one stayer never saw are given up
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is the price of [W36](bug-w36-a-cut-from-a-lost-stream.md). No write is lost, and no answer is wrong.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is the price of [W36](bug-w36-a-cut-from-a-lost-stream.md). No write is lost, and no answer is wrong.
 
 **How it showed.** In a test of that fix. The leader restarts as planned while one peer is cut off from it, and joins by the other's grant alone. It answers reads, and dies. Its seat moves.
 The cut is in the stream before, so those reads need a sequel, and are given up if their keys have changed.

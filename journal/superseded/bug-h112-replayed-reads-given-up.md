@@ -1,6 +1,6 @@
 # H112: an admission of loss cost reads that a witness had replayed
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: What a witness has replayed can be verified by a client's signature, whatever the server admits.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: What a witness has replayed can be verified by a client's signature, whatever the server admits.
 
 **How it showed.** A leader lost its disk. A witness had replayed its last reads from the feed, and lacked only a signature on them, which the client held. They were given up.
 One test of a crash loop lost six reads so, before it began to count.

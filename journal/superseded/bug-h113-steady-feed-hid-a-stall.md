@@ -1,6 +1,6 @@
 # H113: a steady feed hid that a replay was stuck
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A replay that gets nowhere for half a second asks for help, however much feed is coming.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A replay that gets nowhere for half a second asks for help, however much feed is coming.
 
 **How it showed.** A rogue leader showed its followers two processes, under a call every 10 ms. One honest witness's audit of the other stood still for 20 s, until it was far enough behind to skip. The displaced process's reads waited for that.
 

@@ -1,6 +1,6 @@
 # H116: a witness that waited for prints gave a true receipt up
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A refilled witness got no [prints](bug-w2-a-shard-that-went-back.md) for half a minute. It then said of a true reply that it would never be confirmed, so its client would have given the receipt up.
 

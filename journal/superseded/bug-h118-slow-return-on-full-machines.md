@@ -1,8 +1,8 @@
 # H118: on full machines a server that returns can take over a minute to catch up and to lead
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open, but for the lead that was lost after a hand-over. In the runs that were judged no answer was wrong, and no write was lost. It is older than the latest repairs, and is what [H24](bug-h24-recovery-on-full-machines.md) has left.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open, but for the lead that was lost after a hand-over. In the runs that were judged no answer was wrong, and no write was lost. It is older than the latest repairs, and is what [H24](bug-h24-recovery-on-full-machines.md) has left.
 
-**How it showed.** In `firm-returns` of [the outside check](../docs/promises.md#the-check), 16 servers and 8 gateways share two cores under 4,000 calls a second, and a firm is killed for 45 s.
+**How it showed.** In `firm-returns` of [the outside check](../../docs/promises.md#the-check), 16 servers and 8 gateways share two cores under 4,000 calls a second, and a firm is killed for 45 s.
 At eb12d152, 60 s after its return, its two servers led nothing and one was still catching up. Beside a second such run a9f5741 took 19 s, so we suspected the repairs in between.
 
 **The runs.** They do not bear that out, since a9f5741 misses the minute too. Each union had two cores, which a busy machine also used for other work. All had seed 4, and those of a round ran side by side.

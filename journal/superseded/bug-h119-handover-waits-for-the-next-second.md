@@ -1,6 +1,6 @@
 # H119: a server was switched off before it had been asked to hand over
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: [The rule for doubts](doubts.md) caused it. It has since been attacked in vain by [random histories](doubts.md#what-was-tried-against-it-in-vain), in which a fault follows an amendment by as little as 10 ms.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: [The rule for doubts](doubts.md) caused it. It has since been attacked in vain by [random histories](doubts.md#what-was-tried-against-it-in-vain), in which a fault follows an amendment by as little as 10 ms.
 
 **How it showed.** `TestLongSeatsAreRefilled` failed about one run in six, with no rogue. A holder was evicted, and switched off 0.8 s after its seat had moved. Its successor then lost its disk, and that shard confirmed nothing more.
 

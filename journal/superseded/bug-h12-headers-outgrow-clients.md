@@ -1,6 +1,6 @@
 # H12: answers outgrew HTTP clients' limit on headers
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A receipt in a header leaves out its shard's moves once they would not fit.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A receipt in a header leaves out its shard's moves once they would not fit.
 
 **How it showed.** Found by the review of fc58454. After 30 long absences of a server, no client with Node's limit of 16 KiB could read an answer from its shards. A write applied, and its caller got an error.
 

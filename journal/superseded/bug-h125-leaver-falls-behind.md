@@ -1,6 +1,6 @@
 # H125: a move that waits leaves the shard on two copies
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was the second half of [H66](bug-h66-silent-arbiter-after-a-lost-disk.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was the second half of [H66](bug-h66-silent-arbiter-after-a-lost-disk.md).
 
 **How it showed.** Seed 1000077 of the simulator, at c119155. The move of a crashed holder's seat was committed, and a stayer then lost power. That one certifies nothing until it has heard the arbiter, a rogue that had fallen silent.
 The leaver came back, and was sent nothing. For up to `grace` every new write was on two disks.

@@ -1,6 +1,6 @@
 # H126: a retired server learnt of a move up to ten seconds late
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** Seeds 4206, 1000096 and 1000641 of the simulator, at c119155. In each a move had waited out `grace` for a silent server ([H66](bug-h66-silent-arbiter-after-a-lost-disk.md), [H95](bug-h95-waiver-waits-for-a-dead-holder.md)), and was made in the last seconds of the minute
 that the union has to recover in. One server did not know of it in time. It had been drained, and was still running.

@@ -1,6 +1,6 @@
 # H127: the log of a leaver that had gone back to an old disk was never released
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** Seed 1002090 of the simulator, at c119155. An honest server kept a shard's log for ever. Any member could have lengthened that by challenges.
 Who found it is not recorded.

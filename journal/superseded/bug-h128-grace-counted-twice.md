@@ -1,6 +1,6 @@
 # H128: a wait of up to `grace` could last twice as long
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** Seed 1002530 of the simulator, just after [H127](bug-h127-leaver-on-an-old-disk-keeps-its-log.md) was mended. A waiver replaced two dead holders ([H95](bug-h95-waiver-waits-for-a-dead-holder.md)), and `grace` was 36 s. The shard confirmed nothing for 71 s.
 With the default terms that is two days, where the documents promise one.

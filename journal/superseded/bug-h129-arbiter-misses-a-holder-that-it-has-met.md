@@ -1,6 +1,6 @@
 # H129: an arbiter waited for the word of a holder that it had already met
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** Found by a developer, in seed 5001 of the simulator, at ec639f5. No disk was lost, and no machine rebooted. The arbiter started just before a holder, so its first question about moves found nobody.
 The holder asked a question of its own, and was answered. The arbiter was cut off before its next round, and the holder was then evicted and switched off. The shard stayed on two copies for `grace`.

@@ -1,6 +1,6 @@
 # H13: a follower blamed its leader for its own absence
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A leader answers only for the time in which the follower was running, and following it.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A leader answers only for the time in which the follower was running, and following it.
 
 **How it showed.** Found by the review of fc58454. A follower was cut off with a call to relay. On its return it ignored an honest leader for ten seconds, and nothing was confirmed.
 

@@ -1,6 +1,6 @@
 # H130: one signature of a rogue's stopped a server that had just started
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** Found by a developer, in seed 2000018 of the simulator, at a7f6f27. A server had started on an empty disk. The first thing that it got from a rogue peer was a signature in a stream with the number 0, and it panicked.
 All its shards stopped with it. A rogue could do the same to a successor, and again at each restart.

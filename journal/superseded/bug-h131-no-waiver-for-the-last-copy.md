@@ -1,6 +1,6 @@
 # H131: a shard that had stopped for the last copy named no waiver that works
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** Found by a developer, in a sweep of the simulator. At a658171a, seeds 7368, 8870 and 13785 never ended: [L96's stop](bug-l96-waiver-leaves-out-the-last-honest-copy.md) repeated for ever.
 

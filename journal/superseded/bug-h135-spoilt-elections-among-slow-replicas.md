@@ -1,6 +1,6 @@
 # H135: a rogue that spoils elections keeps slow replicas without a leader for minutes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. The stop now ends by itself, but not always within a minute.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. The stop now ends by itself, but not always within a minute.
 
 **How it showed.** In an attack on the fix of [H86](bug-h86-quick-rogue-beside-slow-replicas.md). The rogue of [H34](bug-h34-elections-spoilt-in-turn.md) ends the terms of each honest replica in turn, and messages between those are slow.
 Of 24 scripted unions with 0.7 s each way, one answered nothing in three minutes. With 1 s, five did.

@@ -1,6 +1,6 @@
 # H14: a replica that was ignored was sent no writes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A peer that is ignored as a leader may still follow.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A peer that is ignored as a leader may still follow.
 
 **How it showed.** Found by the review of fc58454. While a peer was ignored, for up to ten minutes, the shard had two copies and confirmed nothing. That happened to honest servers too.
 

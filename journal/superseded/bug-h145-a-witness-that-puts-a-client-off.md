@@ -1,6 +1,6 @@
 # H145: a rogue witness kept an idle client from asking for news
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A client asks every server for news, in turn, while a receipt has waited for longer than `patience`.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A client asks every server for news, in turn, while a receipt has waited for longer than `patience`.
 
 **How it showed.** In an attack on [H104](bug-h104-idle-client-hears-no-news.md). The only witness that a receipt still waited for answered every report, and confirmed nothing.
 The client made no more calls, and never learnt the amendment that the one other server in its reach had.

@@ -1,6 +1,6 @@
 # H15: a replica that was kept behind never voted for its honest peer again
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Elections on a long tail are slowed, and never barred.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Elections on a long tail are slowed, and never barred.
 
 **How it showed.** Found by the review of fc58454. A rogue leader kept one follower behind, and had the other stand in vain 64 times. It then stopped, and the two honest replicas never elected a leader.
 

@@ -1,6 +1,6 @@
 # H158: the waiver for a missed move kept an exposed holder
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** Found by the outside check of the promises, with real processes and four firms, at f100fcab. Who ran it is not recorded. A rogue forked and an honest stayer went back to an old disk, so a waiver [missed a move](bug-w33-plain-reads-after-a-missed-move.md). The shard stopped, and the fork was proven.
 Twenty seconds later `status` named a waiver that seated the successor, the stayer and the exposed rogue. It left out the honest leaver. Every confirmed write came back, but the shard stayed on two honest copies, although three honest servers ran.

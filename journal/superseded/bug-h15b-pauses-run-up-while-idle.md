@@ -1,6 +1,6 @@
 # H15b: a rogue had honest elections paused while the shard was idle
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A leader answers for a long tail that it does not commit, as it does for a call that it does not serve.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A leader answers for a long tail that it does not commit, as it does for a call that it does not serve.
 
 **How it showed.** Nobody called. A rogue left both others a long tail, let them elect one of themselves, ended that term before its first commit, and led for two seconds. After five minutes of that it stopped. The honest replicas,
 who had reached each other throughout, had [paused their elections](bug-h15-kept-behind-never-votes.md) for 80 s. A longer attack bought a longer stop.

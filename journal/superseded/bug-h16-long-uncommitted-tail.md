@@ -1,6 +1,6 @@
 # H16: a long uncommitted tail stopped the shard for good
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Only elections that an honest replica counts add to a long tail, and a follower checks the tail that it is handed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Only elections that an honest replica counts add to a long tail, and a follower checks the tail that it is handed.
 
 **How it showed.** Found by the review of fc58454. A rogue handed one replica 2,048 uncommitted entries, and stopped. That replica might not stand, and would not vote for the other's shorter log.
 

@@ -1,6 +1,6 @@
 # H164: a server never caught up if each segment took over five seconds
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A developer found it in virtual time, while tracing [H118](bug-h118-slow-return-on-full-machines.md). A server returned to a shard that was being written, and each segment took six seconds to reach it.
 A minute later it had not joined, and no receipt had been confirmed.

@@ -1,6 +1,6 @@
 # H16b: checkpoints kept every leader from its first commit
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A checkpoint neither unseats a leader that has just been elected, nor makes it deaf to a follower.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A checkpoint neither unseats a leader that has just been elected, nor makes it deaf to a follower.
 
 **How it showed.** Anyone who sends a replica requests or messages can choose when its segment is full. A rogue had two ways to stop a shard by that, for as long as it liked and with no blame.
 

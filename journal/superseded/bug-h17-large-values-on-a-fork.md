@@ -1,6 +1,6 @@
 # H17: 64 MiB of values on a fork stopped the shard for good
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. Both branches of a fork had passed a root, and one had over 64 MiB of values at revisions that the other had used. The loser's storage refused the winner's snapshot, and started again, for ever.
 

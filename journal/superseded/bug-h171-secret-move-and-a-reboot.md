@@ -1,6 +1,6 @@
 # H171: a rogue stops a shard with a move that a waiver has missed
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. [The fix of W33](bug-w33-plain-reads-after-a-missed-move.md) caused it, and was kept, since that bug lost confirmed writes.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. [The fix of W33](bug-w33-plain-reads-after-a-missed-move.md) caused it, and was kept, since that bug lost confirmed writes.
 
 **How it shows.** In a test only. Found by a tester of that fix. The rogue is a shard's arbiter, and the successor of a dead holder. It approves that move and tells nobody, so the firms refill the seat by a waiver.
 Within `grace` one stayer's machine reboots. The rogue then publishes the move, and falls silent. No disk is lost, but the shard answers no call until the rogue is evicted.

@@ -1,6 +1,6 @@
 # H172: once a dead holder was replaced, a crash loop kept another out
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It is [H5](bug-h5-waiver-after-a-crash-loop.md) with the restarts after the replacement.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It is [H5](bug-h5-waiver-after-a-crash-loop.md) with the restarts after the replacement.
 
 **How it showed.** On real processes, with no rogue. A holder died, and was replaced. Another was then restarted over 256 times within `grace`, and never joined again. If both had been, the shard answered nothing, and `status` did not name the dead server.
 A tester of crashes and restarts found it after a move. A tester of [L97](bug-l97-waiver-forgets-a-witness.md) found that its fix had brought the same to waivers.

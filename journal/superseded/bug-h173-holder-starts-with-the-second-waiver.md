@@ -1,6 +1,6 @@
 # H173: a holder that started with the second waiver never gave way to the last copy
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It came with the fix of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It came with the fix of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md).
 
 **How it showed.** Found by a tester of that fix, on real processes and with no rogue. A shard had stopped for the last copy, and the firms signed the waiver that `status` named.
 One holder was down just then, and was started with the new charter file. The shard had no leader from then on, and its confirmed write stayed out of reach. With the older file it recovered.

@@ -1,6 +1,6 @@
 # H174: a former arbiter named a process whose disk was lost, and no seat moved
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It came with the fix of [L94](bug-l94-displaced-process-speaks-for-a-move.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It came with the fix of [L94](bug-l94-displaced-process-speaks-for-a-move.md).
 
 **How it showed.** Found by a tester of that fix, on real processes and with no rogue. The arbiter was drained, and kept running. A holder lost its disk and was refilled, and then another died.
 The seat did not move, and the shard confirmed nothing. `status` asked for two servers that were both up. That would have lasted for `grace`.

@@ -1,6 +1,6 @@
 # H17b: a replica waited for ever for versions or strides that nobody had
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: But since [L34](bug-l34-restore-elects-a-fork.md) the older copy of such a restore gives way only to [attestations](bug-h67-restore-from-disks-far-apart.md), and since [L37](bug-l37-history-freed-with-the-old-copy.md) it keeps its versions.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: But since [L34](bug-l34-restore-elects-a-fork.md) the older copy of such a restore gives way only to [attestations](bug-h67-restore-from-disks-far-apart.md), and since [L37](bug-l37-history-freed-with-the-old-copy.md) it keeps its versions.
 
 **How it showed.** Twice, under the rules of [descent.md](descent.md) and [keeping-the-last-copy.md](keeping-the-last-copy.md).
 

@@ -1,12 +1,12 @@
 # H18: one server's reports stalled shards in which it had no seat
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. A rogue showed 256 streams, and then sent reports that took 80 ms each. Sixteen at a time made every ping 1.3 s late, and a shard of three honest servers did no write for 50 s.
 
 **The cause.** Servers had no share of another server's main goroutine, and searching the runs of a verified log was free.
 
-**The fix.** One report may search a bounded number of runs. And a firm's servers that have had more than half of the goroutine's recent time are put off, while there is anything else to do ([turns.go](../internal/server/admission/admission.go)). So they add 40 ms and one frame to a batch, whatever they send. A fixed share, as clients have, would have held back an honest firm that brings most of a server's work.
+**The fix.** One report may search a bounded number of runs. And a firm's servers that have had more than half of the goroutine's recent time are put off, while there is anything else to do ([turns.go](../../internal/server/admission/admission.go)). So they add 40 ms and one frame to a batch, whatever they send. A fixed share, as clients have, would have held back an honest firm that brings most of a server's work.
 
 **Tests.** `TestBugReportsSilenceAServer`, `TestFloodOfAnotherServersFramesAddsFewToABatch`; loop `TestOneFirmsServersDelayNoBatchAndTakeOnlyTimeThatIsSpareOrTheirs`. On real processes: `TestLongBugReportsOfOneServerStopAShardOfThreeOthers`.
 
@@ -15,7 +15,7 @@
 With many connections a firm could also tie up 1 GiB in the transport, whatever `--memory-mib` said. Its four accounts now have a quarter of that between them, and a client whose firm's account is half full is told `Busy` (transport `TestOneFirmsAccountsFollowTheLimitOnMemory`).
 
 Smaller frames and a socket's buffers were still in no account, so one key's 256 connections could hold some 270 MiB more (`TestBugSmallFramesOfManyConnectionsAreInNoAccount`). Each connection of a client is now charged
-the most that it can hold, to a fifth [account](../internal/transport/account.go) of its firm (`TestConnectionHoldsNoMoreThanItIsChargedFor`). A server has one connection for each lane, so the charter bounds those.
+the most that it can hold, to a fifth [account](../../internal/transport/account.go) of its firm (`TestConnectionHoldsNoMoreThanItIsChargedFor`). A server has one connection for each lane, so the charter bounds those.
 An account that is full ends the connection that has been silent longest, if that is 5 s, so a firm's stalled machines do not cut off its others for good
 (`TestStalledMachinesDoNotCutOffTheirFirmForGood`, `TestConnectionThatIsHeardGivesWayToNoNewcomer`).
 

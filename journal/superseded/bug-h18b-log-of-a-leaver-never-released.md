@@ -1,6 +1,6 @@
 # H18b: the log of a leaver that had lost its disk was never released
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A server with no seat is reminded of a lost stream too.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A server with no seat is reminded of a lost stream too.
 
 **How it showed.** Simulator seed 450: an honest server kept a shard's log for ever. Any member could have lengthened that by challenges.
 

@@ -1,6 +1,6 @@
 # H19: marks in descending order took most of a client's goroutine
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. One server took 16 s of a client's main goroutine in 20 s, and half a second for one frame.
 

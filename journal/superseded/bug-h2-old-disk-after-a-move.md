@@ -1,6 +1,6 @@
 # H2: one old disk just after a move stopped the shard
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. One stayer crashed as a seat moved, and the other went back to a recent copy. Only the empty successor could show that. The old disk waited to be refilled for ever.
 

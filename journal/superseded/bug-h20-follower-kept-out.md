@@ -1,6 +1,6 @@
 # H20: a leader kept a follower out for ever
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: After a take-over, neither follower votes for the old leader for half a minute.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: After a take-over, neither follower votes for the old leader for half a minute.
 
 **How it showed.** Found by the review of fc58454. A rogue leader sent one follower nothing. Whenever the other took over, the rogue stood again at once and won. New writes had one honest copy, and nobody was suspected. Seed 1003156 of the simulator showed it too.
 

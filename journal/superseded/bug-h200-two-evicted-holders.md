@@ -1,6 +1,6 @@
 # H200: no waiver was named for a shard with two evicted holders
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A tester of the operator's tools found it on real processes, beside [L132](bug-l132-one-amendment-evicts-every-holder.md). The shard stopped. `status` gave the reason `election`, advised restarts, and counted the shard as serving.
 

@@ -1,6 +1,6 @@
 # H201: no seat moved for a day after an arbiter had handed over
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** The tester who checks every promise found it, on real processes and with no fault. The arbiter's key was changed by the guide, and its old self was stopped ten seconds later. Then a holder's key was changed.
 That seat did not move, and the shard confirmed nothing. `status` asked for the arbiter's old self.

@@ -1,6 +1,6 @@
 # H205: a move made a server that was long switched off a former arbiter
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A tester of the operator's tools found it, on real processes and with no rogue. A server's key was changed by the guide, and its old self was stopped. Another server was then drained, and a third rebooted.
 One shard confirmed nothing, and `status` asked for that old self.

@@ -1,6 +1,6 @@
 # H208: `status` counted a shard as serving whose leader had lost both peers
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Not a bug. The guide now says what the figure means.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Not a bug. The guide now says what the figure means.
 
 **How it showed.** A tester saw it on real processes, and left no script.
 

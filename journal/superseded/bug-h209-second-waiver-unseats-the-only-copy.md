@@ -1,6 +1,6 @@
 # H209: a rogue's false claim brought a second waiver, which lost a confirmed write
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It lost data.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It lost data.
 
 **How it showed.** A tester asked whether a rogue gains by saying that it has kept a copy. A developer's test showed that it did.
 

@@ -1,6 +1,6 @@
 # H20b: a refill without end kept a follower out
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A snapshot to fetch excuses the leader only for a while, and a slow sender is given up for the other.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A snapshot to fetch excuses the leader only for a while, and a slow sender is given up for the other.
 
 **How it showed.** A rogue leader offered one follower a snapshot, supplied none of it, and made no newer offer. The other follower had dropped those values. It never took over, so new writes had one honest copy for good.
 A rogue follower could do as much under an honest leader: once it was asked for a part, it answered every request just in time, with one value.

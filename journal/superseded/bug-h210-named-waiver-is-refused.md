@@ -1,6 +1,6 @@
 # H210: `publish` refused the waiver that `status` named for two evicted holders
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A tester of [H200](bug-h200-two-evicted-holders.md) found it, on real processes. A shard's leader and a follower had been evicted, and still ran.
 `publish` refused the waiver, and advised waiting until the shard was whole. Only `--accept-possible-loss` got past that. With two evicted followers it passed.

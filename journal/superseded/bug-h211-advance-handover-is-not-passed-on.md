@@ -1,6 +1,6 @@
 # H211: a handover in advance was lost with a holder's disk
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A tester of [H205](bug-h205-former-after-the-fact.md) found it, on real processes and with no rogue. A server's key was changed, and its old self was stopped. A holder then lost its disk and was refilled.
 A later move made the old self a former arbiter. After one more lost disk the shard confirmed nothing, and `status` asked for that old self.

@@ -1,6 +1,6 @@
 # H22: true receipts were given up
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A displaced stream is followed to its end, and a request for a history is looked up.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A displaced stream is followed to its end, and a request for a history is looked up.
 
 **How it showed.** Found by the review of fc58454. `Confirm` failed for true reads: when their server opened a new line just after answering, or showed one witness a newer process, and, with no rogue, for requests for a history while disks were lost.
 

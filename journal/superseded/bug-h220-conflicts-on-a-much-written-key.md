@@ -1,6 +1,6 @@
 # H220: true conflicts on a much-written key waited for minutes, or were given up
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but for [H223](bug-h223-conflict-with-no-recent-point.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but for [H223](bug-h223-conflict-with-no-recent-point.md).
 
 **How it showed.** A tester of crashes and restarts found it on real processes. A key had 5,100 versions, callers tried to create it, and each holder in turn was paused for 2 s.
 A minute later 298 conflicts had been given up, and 1,333 still waited. A swap on an old revision, and a key whose old versions have expired, fared the same in tests.

@@ -1,6 +1,6 @@
 # H221: true reads were given up after a crash loop
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but for [H228](bug-h228-reads-behind-hundreds-of-streams.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but for [H228](bug-h228-reads-behind-hundreds-of-streams.md).
 
 **How it showed.** A tester of crashes and restarts found it on real processes. One holder was down while the others served reads. The leader was then restarted 280 times, and the first came back.
 The gateway gave up every read whose key had changed since, though no disk was lost and no seat had moved.

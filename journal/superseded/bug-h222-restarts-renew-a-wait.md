@@ -1,6 +1,6 @@
 # H222: each restart begins the wait for a silent arbiter again
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It was suspected from the code, and a developer has shown it by a test. No fix has been built.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It was suspected from the code, and a developer has shown it by a test. No fix has been built.
 
 **How it shows.** A replica loses its disk or reboots while the arbiter is silent, so the shard confirms nothing for `grace` ([H66](bug-h66-silent-arbiter-after-a-lost-disk.md)).
 If that replica's process then restarts at least once in every `grace`, the wait never ends. Nothing is lost or wrong. Starting the arbiter ends it, and so does one whole `grace` without a restart.

@@ -1,6 +1,6 @@
 # H223: a conflict is given up if its client had seen nothing recent of the shard
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is what is left of [H220](bug-h220-conflicts-on-a-much-written-key.md), and was found by a developer while fixing that.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is what is left of [H220](bug-h220-conflicts-on-a-much-written-key.md), and was found by a developer while fixing that.
 
 **How it shows.** A true conflict is given up, and `Confirm` fails for it, if all of this holds. Nothing is lost or wrong.
 

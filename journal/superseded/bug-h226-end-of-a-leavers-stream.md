@@ -1,6 +1,6 @@
 # H226: the end of a leaver's stream was not replayed, though it came back
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed for a leaver that is back within 30 s. [H227](bug-h227-leaver-that-returns-late.md) is what is left.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed for a leaver that is back within 30 s. [H227](bug-h227-leaver-that-returns-late.md) is what is left.
 
 **How it showed.** Found by the tester who checks every promise, on real processes. A follower missed the leader's last replies. The leader was cut off until its seat had moved, and then so was that follower.
 Both came back with their disks, and gateways had given up one to three true results.

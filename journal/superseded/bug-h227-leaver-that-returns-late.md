@@ -1,6 +1,6 @@
 # H227: true histories are given up if their leader loses its seat and returns late
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. No write is lost, and no answer is wrong.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. No write is lost, and no answer is wrong.
 
 **How it shows.** Found by the developer who fixed [H226](bug-h226-end-of-a-leavers-stream.md), in a test. A leader answers a request for a history, a listing or an export while one witness is behind.
 It loses its seat, and is away for over 30 s. The result is given up if any key of the shard has changed, although the leader still has its log. Plain reads and writes are looked up, and confirmed.

@@ -1,6 +1,6 @@
 # H228: true reads are given up behind more than 512 streams
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is what is left of [H221](bug-h221-reads-crowded-out-by-a-crash-loop.md), and was found by the developer of that fix. No write is lost, and no answer is wrong.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is what is left of [H221](bug-h221-reads-crowded-out-by-a-crash-loop.md), and was found by the developer of that fix. No write is lost, and no answer is wrong.
 
 **How it shows.** A server opens over 512 streams before a witness has confirmed the reads in an earlier one. If 256 of those that are crowded out are longer than that one, the witness says that its receipts are gone.
 The client gives up each read whose key has changed since, and `Confirm` fails. It has not been seen on real processes, where the streams of a crash loop were short.

@@ -1,6 +1,6 @@
 # H229: the simulator demands service of a shard that two rogues hold
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a false alarm of the simulator, and no bug of the store.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a false alarm of the simulator, and no bug of the store.
 
 **How it showed.** Found by a developer, in seed 3549 at b545917b: "two honest replicas serve again within 60 s", of a shard that has only one.
 One rogue keeps ending terms, and the other waits for a join grant. The shard answers a few calls now and then, and still owes 23 reads when the minute ends.

@@ -1,6 +1,6 @@
 # H22b: a deposed leader gave up true writes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The black-box check found it in `amnesia`, on a crowded machine.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The black-box check found it in `amnesia`, on a crowded machine.
 
 **How it showed.** A leader was cut off. Its successor acknowledged writes, and then lost its disk. The old leader met the client before it met the third replica, and said that its history lacked those writes.
 Nothing was lost, but `Confirm` failed.

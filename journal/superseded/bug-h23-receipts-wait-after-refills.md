@@ -1,6 +1,6 @@
 # H23: after refills, receipts waited for over a minute
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A report pays for reading each version only once, and has the receipts of a key together.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A report pays for reading each version only once, and has the receipts of a key together.
 
 **How it showed.** Found by the review of fc58454. After a storm of lost disks on a full machine, 23,000 receipts waited for 20 s, and the last thousand left at some 30 a second.
 

@@ -1,6 +1,6 @@
 # H235: a former holder on a backup held up confirmations once it was seated
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It came with the fix of [L128](bug-l128-displaced-process-in-a-later-roster.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It came with the fix of [L128](bug-l128-displaced-process-in-a-later-roster.md).
 
 **How it showed.** A tester of that fix found it, on real processes of four firms and with no rogue. A server that had once stood in for a holder was started on a backup. Later it took a dead holder's seat.
 The shard confirmed nothing, and `status` asked for the dead one. That would have lasted for `grace`. It passed on an empty disk, and before that fix.

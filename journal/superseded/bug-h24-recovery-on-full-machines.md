@@ -1,6 +1,6 @@
 # H24: recovery on full machines missed its limits
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Closed by runs on one machine. It has not been run again on separate ones, or with 240 servers. With fewer processors still, the minute is missed: [H118](bug-h118-slow-return-on-full-machines.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Closed by runs on one machine. It has not been run again on separate ones, or with 240 servers. With fewer processors still, the minute is missed: [H118](bug-h118-slow-return-on-full-machines.md).
 
 **How it showed.** Found by the review of fc58454. `blackbox` on eight two-core machines failed four runs of five, on the time to recover alone. After five minutes away at peak load, a firm took 72 s to be trusted and joined.
 [coming-back.md](coming-back.md) and the figures have those runs. No answer was wrong, and no write was lost.

@@ -1,6 +1,6 @@
 # H240: a leaver that showed a new witness no stream held up receipts for ever
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** Found by the tester who attacked the fix of [H226](bug-h226-end-of-a-leavers-stream.md), in a test, and not on real processes. It came with that fix.
 A rogue leader lost its seat, and then so did a witness that had missed its last results. The rogue kept sending that witness's successor a signature under the stream number 0.

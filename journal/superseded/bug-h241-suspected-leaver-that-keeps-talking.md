@@ -1,6 +1,6 @@
 # H241: a suspected leaver that kept talking held up its last receipts
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** Found by the tester who attacked the fix of [H226](bug-h226-end-of-a-leavers-stream.md), in a test, and not on real processes. It is older than that fix.
 A rogue leader lost its seat before a witness had replayed its last results. It showed no more of its log, and was suspected. But it sent that witness some signature at least every 30 s.

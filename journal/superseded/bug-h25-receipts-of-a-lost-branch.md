@@ -1,6 +1,6 @@
 # H25: receipts of a fork's losing branch waited for ever on an idle shard
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The simulator found it, once it demanded that `Confirm` return after a proof.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The simulator found it, once it demanded that `Confirm` return after a proof.
 
 **How it showed.** An honest replica led the losing branch of a fork, and lost its seat on the other. A minute after the proof, its receipts were neither confirmed nor given up.
 

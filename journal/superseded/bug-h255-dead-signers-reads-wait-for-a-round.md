@@ -1,6 +1,6 @@
 # H255: the reads that a dead server had signed waited too long for the third replica's word
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. [H256](bug-h256-reads-of-a-waived-signer.md) was what remained.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. [H256](bug-h256-reads-of-a-waived-signer.md) was what remained.
 
 **How it showed.** A developer saw `TestLongAWaiverEndsTheWait` fail on real processes, and then in 4 runs of 20 side by side. At c1191550 three of 16 such runs did not pass either.
 A follower is killed, the other follower about a second later, and a waiver replaces the first. One or two true reads were given up.

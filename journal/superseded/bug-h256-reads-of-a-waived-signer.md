@@ -1,6 +1,6 @@
 # H256: true reads that a waived server had signed were given up
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed if the third replica could have confirmed them before the waiver. [H270](bug-h270-third-replica-with-no-note.md) is what is left.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed if the third replica could have confirmed them before the waiver. [H270](bug-h270-third-replica-with-no-note.md) is what is left.
 
 **How it showed.** Set apart by the developer of [H255](bug-h255-dead-signers-reads-wait-for-a-round.md), as a price of [W29](bug-w29-stale-read-is-confirmed.md).
 A server signs a read, and a waiver replaces it before the third replica has confirmed that read to its client. If another client had changed the key since, the read was given up.

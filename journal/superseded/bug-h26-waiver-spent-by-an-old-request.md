@@ -1,6 +1,6 @@
 # H26: a join request from before a waiver spent it
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** With no rogue. A replica restarted, a waiver came while its witnesses were still verifying its join requests, and it then lost its disk. It never joined again, and nor did its peers, until another waiver.
 

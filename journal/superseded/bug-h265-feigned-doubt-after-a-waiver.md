@@ -1,6 +1,6 @@
 # H265: a leader that feigns a doubt after a waiver holds up `Confirm`
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is the price of the fix of [L171](bug-l171-leader-in-doubt-is-left-out.md), which lost confirmed writes. Found by its developer, in a test.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is the price of the fix of [L171](bug-l171-leader-in-doubt-is-left-out.md), which lost confirmed writes. Found by its developer, in a test.
 
 **How it shows.** Within `grace` of a shard's waiver, a rogue leads and says that it is in doubt. The shard serves, and none of that leader's results is confirmed. At other times [that costs a second](bug-h64-feigned-doubt.md).
 

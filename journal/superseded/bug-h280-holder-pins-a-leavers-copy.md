@@ -1,6 +1,6 @@
 # H280: one holder can keep a leaver from freeing its copy
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open, and no fix is possible. It is the price of [L183](bug-l183-third-copy-erased-after-grace.md), and was found by the developer of that fix.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open, and no fix is possible. It is the price of [L183](bug-l183-third-copy-erased-after-grace.md), and was found by the developer of that fix.
 
 **How it shows.** A rogue holder never says that it has the records. A server that has left the shard then keeps its copy until that holder is replaced. It used to keep it for `grace`.
 

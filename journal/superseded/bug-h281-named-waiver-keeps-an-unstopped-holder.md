@@ -1,6 +1,6 @@
 # H281: the waiver for a last copy left its shard with no leader
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** Found by a tester of the core, on real processes and with no rogue, in four runs of four. Two holders had [stopped for a last copy](bug-l96-waiver-leaves-out-the-last-honest-copy.md). The third had not, as it had taken their word before they lost their disks.
 The named waiver kept the third. That won the election and would not give way, and `publish` refused to unseat it.

@@ -1,6 +1,6 @@
 # H282: two firms that changed their servers' keys at once stopped all confirmations
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed in `charter amend` and the guide. An amendment that is written by other means can still do it.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed in `charter amend` and the guide. An amendment that is written by other means can still do it.
 
 **How it showed.** Found by a tester of the operator's tools, on real processes, by following the guide. Two of four firms gave their servers new keys at the same addresses, in one amendment. No shard then confirmed anything, and with three none served.
 

@@ -1,6 +1,6 @@
 # H284: a bundle of receipts that expires can void a fresh read
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is what is left of [W177](bug-w173-reads-that-show-no-value.md), whose fix mends most of it. No answer is wrong.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is what is left of [W177](bug-w173-reads-that-show-no-value.md), whose fix mends most of it. No answer is wrong.
 
 **How it showed.** Found by a tester of the clients' fixes, on real processes. A replica was down for longer than `grace`, and its seat had not moved, so a bundle expired every few seconds.
 Callers that took 5 s from a read to a conditional write were refused 12 times in 16. With the defaults it takes a seat that cannot move for a day.

@@ -1,6 +1,6 @@
 # H285: a read that was shown late still counted when its bundle was given up
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** Found by a developer who read the fix of [W177](bug-w173-reads-that-show-no-value.md), and shown in a unit test only. A conditional write was sent on the strength of a read that had been given up, as in W175.
 

@@ -1,6 +1,6 @@
 # H286: after plain waivers a shard confirmed nothing
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The fix of [L200](bug-l200-report-for-another-log.md) caused it.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The fix of [L200](bug-l200-report-for-another-log.md) caused it.
 
 **How it showed.** Found by a tester of that fix, on real processes, with no lost disk and no rogue, in three runs of three. A server that a waiver had once named in vain became the arbiter. It waited for a former holder that had handed over long ago, and was switched off.
 

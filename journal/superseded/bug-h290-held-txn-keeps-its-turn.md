@@ -1,6 +1,6 @@
 # H290: a Txn that waits for confirmation holds up plain Txns on its key
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It came with the fix of [W170](bug-w170-revisions-that-repeat.md). No answer is wrong.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It came with the fix of [W170](bug-w170-revisions-that-repeat.md). No answer is wrong.
 
 **How it showed.** Found by a tester of that fix, on real processes. Eight callers sent confirmed Txns that compare one key's value, with all servers up. A plain Txn on that key, through the same gateway,
 took 9.8 s or was refused. So it did beside two such callers with one follower down, although plain calls need only two replicas. Before that fix it took 15 ms, in both cases.

@@ -1,6 +1,6 @@
 # H291: a confirmed Txn that compares the value does not apply on a busy key
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is the price of [W170](bug-w170-revisions-that-repeat.md)'s fix. No answer is wrong.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is the price of [W170](bug-w170-revisions-that-repeat.md)'s fix. No answer is wrong.
 
 **How it showed.** Found by a tester of that fix, on real processes, with all servers up. One caller put the same value twice a second. Another sent confirmed Txns that compared the key with that value, and so always held.
 They ended as unknown after about 5 s, but for the last, which outlasted the puts. Before that fix all 8 applied, in 1.5 s each. Of eight such callers on one key, 5 of 16 Txns were confirmed, against 64 of 64.

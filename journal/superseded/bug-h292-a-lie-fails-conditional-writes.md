@@ -1,6 +1,6 @@
 # H292: a proven lie made conditional writes fail
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The fix of [W161](bug-w161-revision-from-another-branch.md) caused it.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The fix of [W161](bug-w161-revision-from-another-branch.md) caused it.
 
 **How it showed.** A developer found `TestLongUpgrade` failing, in four runs of four. After a server was exposed for a false reply, about ten conditional writes were refused or ended as unknown. None had failed before that fix.
 

@@ -1,6 +1,6 @@
 # H3: replicas that could not stand barred their only candidate
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A bar on a candidate ends once the replica has had no useful leader for five seconds, whatever it believes.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A bar on a candidate ends once the replica has had no useful leader for five seconds, whatever it believes.
 
 **How it showed.** Found by the review of fc58454. Two replicas were below their floors, and the third was being drained. It led, and stepped down when their answers were late. They dropped its requests for votes for ever.
 

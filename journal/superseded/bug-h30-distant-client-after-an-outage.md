@@ -1,6 +1,6 @@
 # H30: after an outage, a distant client was never served again
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: When a shard's oldest waiting call is about to run out of time, its newest goes first.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: When a shard's oldest waiting call is about to run out of time, its newest goes first.
 
 **How it showed.** Two servers were down for longer than the calls' time-out, under a steady 100 calls a second from a client whose replies took 50 ms or more. The shard came back, and every call of that client went on failing for as long as the load lasted.
 

@@ -1,8 +1,8 @@
 # H3040, W3041 and L3005: a time that only some members had
 
-> **Superseded** by [servers-by-intervals.md](servers-by-intervals.md): servers no longer keep the time.
+> **Superseded** by [servers-by-intervals.md](../servers-by-intervals.md): servers no longer keep the time.
 
-**Found by** two independent, model-run tests of [L3000's fix](bug-l3000-a-restart-lets-a-shard-leap.md).
+**Found by** two independent, model-run tests of [L3000's fix](../bugs/bug-l3000-a-restart-lets-a-shard-leap.md).
 
 **How they showed.** Of four firms one was down, and another's server restarted with a slow clock. Most shards stopped (H3040), or reads at a revision missed answered puts (W3041).
 And any amendment brought L3000 back (L3005, also found as L3042).

@@ -1,6 +1,6 @@
 # H31: the receipts of a dead signer waited for ever
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** With no rogue. A leader answered while one witness was cut off, or before that one's disk went back, and then died for good. A waiver gave its seat away, and the shard served. But `Confirm` never returned.
 

@@ -1,6 +1,6 @@
 # H32: the log of a stopped shard grew without bound
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed where two replicas are up on their own disks. Where none but the server itself is, honest clients now soon stop adding to the log, but it is still not truncated.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed where two replicas are up on their own disks. Where none but the server itself is, honest clients now soon stop adding to the log, but it is still not truncated.
 
 **How it showed.** A shard waited, for a server that was down. Its other replicas logged every call that they refused, and their own requests to join, and dropped none of it. In the end that fills the disk, which stops the server's other shards too.
 

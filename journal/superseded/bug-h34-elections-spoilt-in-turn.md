@@ -1,6 +1,6 @@
 # H34: one rogue could keep two honest replicas from ever electing a leader
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: After nine terms that came to nothing, a replica heeds one peer at a time.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: After nine terms that came to nothing, a replica heeds one peer at a time.
 
 **How it showed.** A rogue was nearer to each honest replica than they were to each other. Whenever one asked for pre-votes, it was quicker, and took a vote. It kept to one replica until that ignored it, and then turned to the other.
 Three seconds later the first heeded it again, for want of a leader. The shard served nothing for as long as that went on, and nothing false was signed.

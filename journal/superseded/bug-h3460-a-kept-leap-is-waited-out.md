@@ -1,6 +1,6 @@
 # H3460: writes wait out a leap that only two servers had seen
 
-> **Superseded** by [servers-by-intervals.md](servers-by-intervals.md): servers no longer keep the time. The test is now `TestALeapThatFewCouncillorsHaveKeptStopsNoWrite`.
+> **Superseded** by [servers-by-intervals.md](../servers-by-intervals.md): servers no longer keep the time. The test is now `TestALeapThatFewCouncillorsHaveKeptStopsNoWrite`.
 
 **Found by** one seed in 3,000 of `TestASureTimeIsNeverBeforeAnAnsweredOne`. It was not tried on real processes.
 

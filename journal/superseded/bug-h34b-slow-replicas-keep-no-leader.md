@@ -1,6 +1,6 @@
 # H34b: slow replicas kept no leader
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The waits of an election follow the measured round trip. [H85](bug-h85-late-answer-lengthens-waits.md) and [H86](bug-h86-quick-rogue-beside-slow-replicas.md) have since changed which peer's counts.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The waits of an election follow the measured round trip. [H85](bug-h85-late-answer-lengthens-waits.md) and [H86](bug-h86-quick-rogue-beside-slow-replicas.md) have since changed which peer's counts.
 
 **How it showed.** With no rogue, in an attack on [H34](bug-h34-elections-spoilt-in-turn.md) under overload. Every message between replicas took 0.7 s. A leader that was in office went on serving.
 But once it had stepped down, term followed term for minutes, and calls were not answered.

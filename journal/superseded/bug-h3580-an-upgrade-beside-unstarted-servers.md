@@ -1,6 +1,6 @@
 # H3580: an upgrade stops writes while half of the timekeepers have never started
 
-> **Superseded** by [servers-by-intervals.md](servers-by-intervals.md): servers no longer keep the time.
+> **Superseded** by [servers-by-intervals.md](../servers-by-intervals.md): servers no longer keep the time.
 
 **Found by** an independent, model-run test of [the union's time](the-unions-time.md).
 

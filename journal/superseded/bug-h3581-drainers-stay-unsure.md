@@ -1,6 +1,6 @@
 # H3581: a rolling restart of servers that all drain stops writes
 
-> **Superseded** by [servers-by-intervals.md](servers-by-intervals.md): servers no longer keep the time.
+> **Superseded** by [servers-by-intervals.md](../servers-by-intervals.md): servers no longer keep the time.
 
 **Found by** an independent, model-run test of the last fixes.
 

@@ -1,6 +1,6 @@
 # H36: a witness gave up reads that it had replayed and committed
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The black-box check found it in `farewell`.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The black-box check found it in `farewell`.
 
 **How it showed.** One replica was down, and the leader was rolled back. The replica that had been there all along told clients that hundreds of true reads were lost. `Confirm` failed for them.
 

@@ -1,6 +1,6 @@
 # H37: a witness dropped its verified log before it had confirmed the receipts in it
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The black-box check found it in `storm`, once that was asked about receipts too.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The black-box check found it in `storm`, once that was asked about receipts too.
 
 **How it showed.** With no rogue and no lost disk, two gateways gave up five true reads. A replica had just taken its seat, and was then cut off for longer than `retention`.
 

@@ -1,6 +1,6 @@
 # H38: a client reported an audit lag that had ended
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** `TestLongComebackShortOfProcessors` failed on a busy machine. In one such run the returning server had replayed everything after 10 s, and the lag still read 21 s seven seconds later.
 

@@ -1,6 +1,6 @@
 # H4: a shard still waited when the server that it waited for was back
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A replica with no leader keeps its log from the last checkpoint that a holder has certified.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A replica with no leader keeps its log from the last checkpoint that a holder has certified.
 
 **How it showed.** Found by the review of fc58454. After a power cut one server stayed down for longer than `grace`. It came back on its own disk, and the shard did not serve.
 

@@ -1,6 +1,6 @@
 # H40 and H41: a shard needed a waiver, and no status said so
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A random search over lost disks, moves and evictions found both.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A random search over lost disks, moves and evictions found both.
 
 **How it showed.** The shard stopped for good, and was named as having no leader, but `needed_amendment` was empty.
 

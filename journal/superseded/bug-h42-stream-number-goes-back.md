@@ -1,6 +1,6 @@
 # H42: after a waiver, a healthy shard confirmed nothing
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A random search over lost disks and waivers found it.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A random search over lost disks and waivers found it.
 
 **How it showed.** With no rogue. Under a waiver a server restarted, and a witness replayed that stream without getting its request to join. The server then started on a copy, as the waiver allows, and so under a lower stream number.
 The shard served, and every `Confirm` waited until that server had restarted often enough.

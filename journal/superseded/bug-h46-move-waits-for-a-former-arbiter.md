@@ -1,6 +1,6 @@
 # H46: a move waited for an arbiter that left long before
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** By following the guides in turn, at f9012a0. One server was given a new key and another was evicted, and both were stopped. Waivers then reseated every shard. Ten minutes later a third server's key was
 replaced as stolen. Three of eight shards stayed *moving*, on two copies, so no write to them was confirmed. After a restart of the other servers they did not serve at all. `status` did not say what the moves waited for.
@@ -13,7 +13,7 @@ from the founding, even for a roster that a waiver had made since. But a server 
 
 Our first try began the count afresh at the waiver. That chose the arbiter anew as well, and so gave the office to a server that had been added meanwhile. In `TestRivalLinesDoNotHideTheMovesAfterAWaiver` that one never starts.
 
-With no waiver in between, the wait is needed, and is [a stated limit](../docs/threat-model.md#every-limit). After `patience`, `status` now names the present and former arbiters that a move waits for, and says what to do.
+With no waiver in between, the wait is needed, and is [a stated limit](../../docs/threat-model.md#every-limit). After `patience`, `status` now names the present and former arbiters that a move waits for, and says what to do.
 
 **Tests.** `TestSeatMovesAlthoughItsArbiterLeftBeforeTheLastWaiver`, `TestStatusNamesTheArbitersThatAMoveWaitsFor`, `TestAShardThatWaitsForAnArbiterNamesIt`.
 

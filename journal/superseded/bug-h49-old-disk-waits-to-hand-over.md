@@ -1,6 +1,6 @@
 # H49: an old disk waits to hand over a version that nobody can take
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. Nothing was lost, and `status` named the waiver.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. Nothing was lost, and `status` named the waiver.
 
 **How it showed.** With no rogue; the simulator found it. Disks are lost in turn, before the older versions have been fetched, so that all three replicas have the same gap in the shard's history.
 Later one starts on an old disk. It is never refilled, so the shard confirms nothing. If a move that needs that replica was committed, the shard does not serve either.

@@ -1,6 +1,6 @@
 # H4b: a leader without followers dropped the log that they needed
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A replica keeps that log whenever it reports a stall, whatever it believes about a leader.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A replica keeps that log whenever it reports a stall, whatever it believes about a leader.
 
 **How it showed.** Both followers of a quiet shard went down for longer than `grace`, and came back on their own disks. The shard never served again. There was no rogue.
 

@@ -1,6 +1,6 @@
 # H5: a waiver did not restart a shard after a crash loop
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A verified log does not wait for a witness that a waiver has replaced.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A verified log does not wait for a witness that a waiver has replaced.
 
 **How it showed.** Found by the review of fc58454. One server was gone, and another was restarted over 256 times. The firms signed the waiver, and the shard did not serve.
 

@@ -1,6 +1,6 @@
 # H51: a seat that came and went kept another from going home
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Seed 1002224 of the simulator, at f9012a0. A rogue came back to its seat and left again, over and over. Another seat of that shard then never went to its honest home server.
 

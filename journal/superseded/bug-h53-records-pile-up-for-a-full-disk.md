@@ -1,6 +1,6 @@
 # H53: a client whose disk stayed full stopped altogether
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: While its disk fails, a client queues only the receipts of new results for it.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: While its disk fails, a client queues only the receipts of new results for it.
 
 **How it showed.** In a test, 232 records waited for a failing disk after a minute, and one of them was needed. At 64 MiB of those the client's goroutine waits for the disk too.
 No call would then be refused or ended, and no receipt confirmed. So a disk that had filled with waiting receipts would stay full after their witness had come back.

@@ -1,6 +1,6 @@
 # H57: a rogue that stays in a move can stop the shard
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The stop is open. `status` names it, with a waiver that ends it. A fix for each half was built, and each gave a wrong answer after one fault.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The stop is open. `status` names it, with a waiver that ends it. A fix for each half was built, and each gave a wrong answer after one fault.
 
 **How it shows.** An honest replica's seat is being moved. The rogue stays, lets the move be committed, and certifies nothing. It then falls silent, or is exposed. Both honest replicas run and reach each other, and the shard serves nothing.
 `status` took that for a failed election, and advised restarts. If the honest stayer led and nobody called, it said nothing at all.

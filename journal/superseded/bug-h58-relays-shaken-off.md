@@ -1,6 +1,6 @@
 # H58: a leader shook off relayed calls by ending its term
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A follower keeps a relayed call for the next leader.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A follower keeps a relayed call for the next leader.
 
 **How it showed.** In an attack on [H34](bug-h34-elections-spoilt-in-turn.md). A rogue led and committed, but served no call. Whenever a follower relayed one, it had itself elected anew. A client waited for up to 77 s.
 

@@ -1,6 +1,6 @@
 # H59: a successor was still ready with no records
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: It takes both stayers' word that there is nothing to fetch.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: It takes both stayers' word that there is nothing to fetch.
 
 **How it showed.** In an attack on [H43](bug-h43-successor-ready-with-nothing.md), by two ways. A rogue stayer named the empty root at a true index, for the honest leader to supply. Or it said that there was no root yet, and so did a leaver that had lost its disk.
 

@@ -1,6 +1,6 @@
 # H6: a shard had no leader, and the status named no remedy
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Every shard that has had no leader for half a minute is named, with a reason and a remedy.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Every shard that has had no leader for half a minute is named, with a reason and a remedy.
 
 **How it showed.** Found by the review of fc58454. Two disks were lost in turn, the second after the first had joined and before it was refilled. No log reached their floors, so nobody could be elected, which is right. The status listed no trouble.
 

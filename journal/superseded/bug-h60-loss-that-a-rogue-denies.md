@@ -1,6 +1,6 @@
 # H60: a rogue could keep `status` from naming a true loss
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The sound replica is the second witness of the loss.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The sound replica is the second witness of the loss.
 
 **How it showed.** In an attack on [A18](bug-a18-waiver-on-one-holders-word.md). An honest replica and a rogue both open with empty disks, so the shard needs a waiver. If the rogue's status leaves that out, or the gateway cannot reach it, only one holder says that it has lost data.
 No waiver was then named.

@@ -1,6 +1,6 @@
 # H61: a checkpoint ended a candidacy
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A checkpoint holds a candidacy, and a transfer of the lead.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A checkpoint holds a candidacy, and a transfer of the lead.
 
 **How it showed.** In an attack on [H16b](bug-h16b-checkpoints-before-the-first-commit.md). A rogue voted for nobody. Whenever an honest replica asked for pre-votes, the rogue's client sent it enough reads to fill its segment, before the other honest replica had answered.
 No leader was elected for as long as that went on, and nobody was blamed.

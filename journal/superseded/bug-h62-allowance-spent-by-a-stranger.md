@@ -1,6 +1,6 @@
 # H62: a rogue used up an honest firm's allowance
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Others' signatures in a firm's logs are paid for apart from what that firm asks.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Others' signatures in a firm's logs are paid for apart from what that firm asks.
 
 **How it showed.** By send challenges a rogue had an honest server log its old, true messages, from all over a log of 640,000 entries. The third replica met their signatures in the honest server's feed,
 and [compared](bug-a15-signatures-in-another-log.md) each by reading a row. For as long as that went on it confirmed no old position to the honest firm's clients. The same allowance pays for [inheriting](bug-a14-fork-whose-witness-is-evicted.md).

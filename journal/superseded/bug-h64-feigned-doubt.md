@@ -1,6 +1,6 @@
 # H64: a leader that feigned a doubt held up `Confirm`
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** A rogue leads, and says in its pings that it [may have forgotten a move](bug-l27-a-forgotten-move.md). It served and stayed trusted, but the two honest replicas confirmed none of its replies, and their status did not say why.
 

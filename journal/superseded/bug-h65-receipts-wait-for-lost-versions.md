@@ -1,6 +1,6 @@
 # H65: receipts wait for versions that every replica has lost
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. No wrong answer was given.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. No wrong answer was given.
 
 **How it showed.** With no rogue. Three disks are lost in turn, each before the older versions have been fetched, as in [H49](bug-h49-old-disk-waits-to-hand-over.md). Receipts from before that are neither confirmed nor given up.
 They still waited after five minutes, and so would a `Confirm` that covers them.

@@ -1,6 +1,6 @@
 # H66: after a reboot or a lost disk, a silent arbiter stops confirmations and moves
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is the price of [the rule](doubts.md) that keeps confirmed writes. No fix is possible in a union of four firms. For six or more, one is left to try.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is the price of [the rule](doubts.md) that keeps confirmed writes. No fix is possible in a union of four firms. For six or more, one is left to try.
 
 **How it showed.** Four of 3,300 seeds of the simulator, at a1f544f. In seed 21778 a replica lost its disk, and the shard's arbiter was a rogue that had fallen silent. The shard served, and confirmed nothing.
 In seeds 21668, 2000218 and 2000428 a waiver came after the loss, and the server that had lost its disk was then to leave. It did not approve its move, so the shard stayed on two copies.

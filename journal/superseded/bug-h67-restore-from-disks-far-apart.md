@@ -1,6 +1,6 @@
 # H67: a restore from disks that are far apart stops the shard
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The fix of [L34](bug-l34-restore-elects-a-fork.md) caused it. That bug lost confirmed writes without a sign, so it was worse.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The fix of [L34](bug-l34-restore-elects-a-fork.md) caused it. That bug lost confirmed writes without a sign, so it was worse.
 
 **How it showed.** With no rogue, by the documented steps. One disk was newer than the others by more than `history`, and a key had been written twice in between. The shard never served, and its status said `differ`.
 Another waiver did not help. Six mixes of new, old and empty disks were tried. All stopped, and all had served before L34's fix.

@@ -1,6 +1,6 @@
 # H6b: a backup stopped a shard during another replica's refill
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** One replica is being refilled when a second starts on a backup. That keeps its log until the refill is done, and the third has every record.
 

@@ -1,6 +1,6 @@
 # H7: no restore could be proposed after an eviction
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: An evicted server's seat goes to another.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: An evicted server's seat goes to another.
 
 **How it showed.** Found by the review of fc58454. After any `evict-server`, a restore from earlier copies was invalid for the whole union.
 

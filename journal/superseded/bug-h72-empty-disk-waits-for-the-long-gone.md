@@ -1,6 +1,6 @@
 # H72: an empty disk waited for an arbiter that was long gone
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** With no rogue, and every server up, in a union that had evicted an arbiter more than `grace` before. After two lost disks and their waiver, the shard confirmed nothing for `grace`.
 And after the present arbiter had lost its disk, no dead server's seat moved for as long.

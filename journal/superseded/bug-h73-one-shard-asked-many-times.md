@@ -1,6 +1,6 @@
 # H73: one question could name a shard a thousand times
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** By reading. Each entry of a `RosterAsk` costs a hash of all its shard's rosters. With 1,024 shards, of which one had moved 1,000 times, the hashes for one frame of some 6 KB took 0.1 s. Any member could send it, a revoked one too.
 

@@ -1,6 +1,6 @@
 # H77: a witness on an old roster had true reads given up
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** In `chaos --seed 2 --absence 5s`, on four cores. A witness started on an old disk, and at once told two clients that a leader's reads were gone. It heard of that leader's roster a tenth of a second later. The leader had lost nothing.
 

@@ -1,6 +1,6 @@
 # H78: a rogue kept its seat with a move that it had withheld
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** In a test of the fix of [L50](bug-l50-a-withheld-move.md). After that bug's history the rogue has a certified move that will never be approved. It fell silent as a replica, so its own seat was to move,
 and brought the arbiter the old move whenever that asked about the new one. No seat moved, and the shard stayed on two copies and confirmed nothing.

@@ -1,6 +1,6 @@
 # H79: a restore waited if the newest disk had no attestation to show
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, unless the newest disk was copied in the middle of a refill. For that no fix is possible. Nothing is lost, and `status` names [the remedy](bug-l43-remedy-replaces-the-newest-disk.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, unless the newest disk was copied in the middle of a refill. For that no fix is possible. Nothing is lost, and `status` names [the remedy](bug-l43-remedy-replaces-the-newest-disk.md).
 
 **How it showed.** It was what [H67](bug-h67-restore-from-disks-far-apart.md) had left. The versions between an old copy and the newest disk had a gap, as when the two are further apart than `history`. And a peer had withheld its attestation,
 or the old copy [could not tell](bug-l54-attestations-of-an-earlier-log.md) that its own server's was later than itself. The shard waited with the status `differ`.

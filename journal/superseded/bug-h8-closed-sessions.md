@@ -1,6 +1,6 @@
 # H8: every second write failed once a session was closed
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A shard that refuses a write's session names the client's highest, and tells two writes of one number apart.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A shard that refuses a write's session names the client's highest, and tells two writes of one number apart.
 
 **How it showed.** Found by the review of fc58454. A gateway outlived more than eight other runs under its key, or started before its clock was set. Every second write then had an unknown outcome, thousands of times on each shard.
 

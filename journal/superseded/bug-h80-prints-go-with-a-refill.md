@@ -1,6 +1,6 @@
 # H80: a refill deleted the prints, and a rogue can withhold them
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly fixed. Two more fixes were built, and failed. No wrong answer is given.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly fixed. Two more fixes were built, and failed. No wrong answer is given.
 
 **How it showed.** A replica that was refilled deleted its [prints](bug-w2-a-shard-that-went-back.md), and had them again only if a peer supplied them. If none did, it could not tell a client whether its log passes through an older point.
 

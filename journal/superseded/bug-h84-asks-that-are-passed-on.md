@@ -1,6 +1,6 @@
 # H84: another firm could take a client's statements, and have any number signed
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 A client that reaches one holder has it [ask the other two](bug-w2-a-shard-that-went-back.md) about a point, and pass back their signed statements.
 

@@ -1,6 +1,6 @@
 # H86: a quick rogue kept two slow replicas from electing a leader
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A rogue that also ends terms of its own accord is [H135](bug-h135-spoilt-elections-among-slow-replicas.md), which is open.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A rogue that also ends terms of its own accord is [H135](bug-h135-spoilt-elections-among-slow-replicas.md), which is open.
 
 **How it showed.** In an attack on [H34b](bug-h34b-slow-replicas-keep-no-leader.md). Messages between two honest replicas took 0.7 or 1 s. A rogue answered requests for pre-votes at once, or had done so before, and did nothing else.
 In 17 of 32 scripted unions no read was answered for a minute.

@@ -1,6 +1,6 @@
 # H9: each election threw a refill away
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. With one replica down, a leader kept stepping down while its only follower fetched a snapshot. Each new term started the fetch again, so the shard never served.
 

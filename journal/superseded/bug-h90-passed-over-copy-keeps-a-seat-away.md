@@ -1,6 +1,6 @@
 # H90: a copy that a waiver passed over keeps a seat from its server
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. [Asking before erasing](keeping-the-last-copy.md) caused it, and was kept, since the bugs that it fixed lost confirmed writes.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. [Asking before erasing](keeping-the-last-copy.md) caused it, and was kept, since the bugs that it fixed lost confirmed writes.
 
 **How it showed.** Seed 990 of the simulator, at 5c47ece. A leader was cut off, the follower that had its last writes lost its disk, and a waiver gave the leader's seat away. It came back with writes that no holder had.
 Its seat did not go home. The shard served on three copies, and nothing was lost but what the waiver had given up.

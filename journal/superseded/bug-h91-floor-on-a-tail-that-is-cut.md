@@ -1,6 +1,6 @@
 # H91: under a waiver, a floor named a tail that was then cut off
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The [cut of a tail](bug-l23-a-tail-wins-under-a-waiver.md) brought it about.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The [cut of a tail](bug-l23-a-tail-wins-under-a-waiver.md) brought it about.
 
 **How it showed.** Seed 15606 of the simulator, at 04a8ca4. A rogue forked. It committed one branch with one honest replica, and had the other acknowledge a tail of a later term. The firms replaced it by a waiver.
 All three replicas joined, each was below its floor, and the shard never had a leader again.

@@ -1,6 +1,6 @@
 # H92: after a power cut, a marked move and a former arbiter wait for each other
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: [The rule for doubts](doubts.md) caused it.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: [The rule for doubts](doubts.md) caused it.
 
 **How it showed.** Seed 1003242 of the simulator, at df92ee8. Both stayers had committed a move's mark, the arbiter's firm was removed, and the power failed.
 The shard served on two copies, and the seat never moved, although every server that was asked answered. It takes no rogue and no lost disk.

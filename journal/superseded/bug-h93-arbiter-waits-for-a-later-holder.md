@@ -1,6 +1,6 @@
 # H93: an arbiter that has forgotten nothing waits for a later holder
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. [The fix of L27](bug-l27-a-forgotten-move.md) had caused it.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. [The fix of L27](bug-l27-a-forgotten-move.md) had caused it.
 
 **How it showed.** Seed 2504 of the simulator, at 34e27f0. A rogue took a seat, never answered the arbiter, and was evicted. The arbiter had run since the union was founded, and had heard all three of the first holders.
 It did not approve the move of that seat, so the shard stayed on two copies. An honest successor that dies at once does the same.

@@ -1,6 +1,6 @@
 # H94: the waiver that `status` names leaves two branches
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed if one honest holder has lost nothing. Open if both have gone back, where only the firms can choose. [The fix of L35](bug-l35-copy-of-a-lost-branch.md) caused it, and was kept, since that bug lost confirmed writes.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed if one honest holder has lost nothing. Open if both have gone back, where only the firms can choose. [The fix of L35](bug-l35-copy-of-a-lost-branch.md) caused it, and was kept, since that bug lost confirmed writes.
 
 **How it showed.** Seed 598 of the simulator at 914e29c2, and seed 1078 at df92ee8b. A fork was proven, and disks were lost. The firms signed a waiver that kept both honest holders, and the shard did not serve.
 Later commits shifted both traces, so neither seed shows whether it is mended.

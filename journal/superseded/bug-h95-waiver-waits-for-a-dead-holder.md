@@ -1,6 +1,6 @@
 # H95: after a waiver, a dead holder stops confirmations and moves
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is the price of [the fix of L46](bug-l46-waiver-leaves-out-the-signer.md#if-the-arbiter-is-the-rogue), which was kept, since that bug lost confirmed writes. No fix is possible.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is the price of [the fix of L46](bug-l46-waiver-leaves-out-the-signer.md#if-the-arbiter-is-the-rogue), which was kept, since that bug lost confirmed writes. No fix is possible.
 
 **How it shows.** A waiver replaces two dead holders. Or it replaces one, and another has lost its disk or rebooted since that one died. The shard is refilled and serves, but for up to `grace` it confirms nothing and moves no seat.
 

@@ -1,6 +1,6 @@
 # H96: tens of thousands of receipts of a lost log took minutes to confirm
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Lookups have an allowance of their own, and each goes on from where the last had come.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Lookups have an allowance of their own, and each goes on from where the last had come.
 
 **How it showed.** A witness was cut off while one client made 80,000 writes, and then the leader lost its disk. If all the keys differed, the receipts were confirmed after 58 s.
 With eight keys it took four minutes, and 32 true receipts were given up.

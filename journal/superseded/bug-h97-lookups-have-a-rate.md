@@ -1,6 +1,6 @@
 # H97: hundreds of thousands of receipts of a lost log take over a minute
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is what [H96](bug-h96-lookups-take-minutes.md) has left. No answer is wrong, and no data is lost.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is what [H96](bug-h96-lookups-take-minutes.md) has left. No answer is wrong, and no data is lost.
 
 **How it shows.** A witness looks up some 3,600 receipts a second for one firm. And it gives up one whose key has been written 65,536 times since.
 

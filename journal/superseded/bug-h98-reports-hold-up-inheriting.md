@@ -1,6 +1,6 @@
 # H98: a firm's reports kept its server from inheriting
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Inheriting has an allowance of its own.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Inheriting has an allowance of its own.
 
 **How it showed.** [H62](bug-h62-allowance-spent-by-a-stranger.md) suspected it. A client kept reporting positions from all over a log of 680,000 entries, as it does with old signatures that a rogue hands it.
 A server of its firm took over a seat meanwhile, and was shown no trail for as long as that went on. The test makes the reports itself.

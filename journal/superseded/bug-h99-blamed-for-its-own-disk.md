@@ -1,6 +1,6 @@
 # H99: a server blamed its peers for its own disk
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A challenge's time runs only from when it has left, and only until its answer has come.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A challenge's time runs only from when it has left, and only until its answer has come.
 
 **How it showed.** `TestHTTP` failed once under the race detector, beside thirty other unions: its servers, whose `patience` is 1 s, suspected each other.
 With 32 such tests on three cores that happens every time. We logged each suspicion there, and each slow batch. Batches took up to 1.8 s to sync, while their servers went on ticking. In 77 of 2,101 suspicions an answer had come already.

@@ -1,6 +1,6 @@
 # L1: a server that returned made both its peers erase the shard
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. A shard's three servers went down in turn, two with a dead disk, and their seats moved and came home. The last had kept its disk. It showed both others signatures from their earlier stays, and both opened blank. No rogue was needed.
 

@@ -1,6 +1,6 @@
 # L11: a late append had a write confirmed that a snapshot had undone
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. A rogue had one honest replica install a snapshot over a write that it had committed. After the proof, two late appends had the other commit that write and confirm it.
 

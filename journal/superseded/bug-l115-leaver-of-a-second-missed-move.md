@@ -1,6 +1,6 @@
 # L115: after a waiver that missed two moves, confirmed writes were lost
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [W33](bug-w33-plain-reads-after-a-missed-move.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [W33](bug-w33-plain-reads-after-a-missed-move.md).
 
 **How it showed.** With real processes, two old disks and no rogue. Found by a tester of that fix. C's seat moved to D, and a write was confirmed. D went down, and the seat moved on to E.
 Before E was refilled, both stayers went back to disks from before the first move, and the firms signed the waiver that `status` named. D and E then came back.

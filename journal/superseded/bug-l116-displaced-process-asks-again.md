@@ -1,6 +1,6 @@
 # L116: a displaced process took back the arbiter's note
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L94](bug-l94-displaced-process-speaks-for-a-move.md). [L117](bug-l117-first-process-asks-last.md) was another, and is fixed too.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L94](bug-l94-displaced-process-speaks-for-a-move.md). [L117](bug-l117-first-process-asks-last.md) was another, and is fixed too.
 
 **How it showed.** Found by a tester of that fix, in a test and not on real processes. As L94, but the first process is shown the second's signature in another shard. It then spoke for the move, and a confirmed write was lost.
 

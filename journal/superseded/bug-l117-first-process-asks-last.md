@@ -1,6 +1,6 @@
 # L117: a displaced process that was in doubt could speak for a move
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was what remained of [L94](bug-l94-displaced-process-speaks-for-a-move.md). A tester of that fix found it by reading, and has not run the whole attack.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was what remained of [L94](bug-l94-displaced-process-speaks-for-a-move.md). A tester of that fix found it by reading, and has not run the whole attack.
 
 **How it would show.** B reboots and joins, but does not reach its arbiter. Its firm starts it on another machine. The second process asks the arbiter, and helps to confirm writes.
 The first then reaches the arbiter, and its doubt ends too. A rogue has it certify a move on a fork, and the arbiter approves. Those writes are lost, as in [L116](bug-l116-displaced-process-asks-again.md).

@@ -1,6 +1,6 @@
 # L12: after any waiver, each restart let a fork undo confirmed writes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. Long after a waiver or a restore, an honest replica restarted. Until it had caught up it installed any snapshot, and the rogue chose how long that took.
 

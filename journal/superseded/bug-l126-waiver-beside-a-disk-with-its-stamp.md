@@ -1,6 +1,6 @@
 # L126: a waiver leaves out the last honest copy, beside a disk that has gone back with its stamp
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was what remained of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md), and was found by the developer of that fix.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was what remained of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md), and was found by the developer of that fix.
 
 **How it showed.** As L96, but B goes back to an image of its disk while its machine stays up. Nothing has changed its [stamp](doubts.md) since the image was made. The shard confirmed reads that missed a confirmed write, without waiting for C.
 

@@ -1,6 +1,6 @@
 # L127: an early eviction gives up the last honest copy
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open, but the tools now refuse such an eviction unless the loss is accepted. It is what remains of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md), and was found by the developer of that fix.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open, but the tools now refuse such an eviction unless the loss is accepted. It is what remains of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md), and was found by the developer of that fix.
 
 **How it shows.** As L96, but the firms also evict C, which they take for dead. When it returns the shard does not stop for its writes, and confirms reads that miss them.
 

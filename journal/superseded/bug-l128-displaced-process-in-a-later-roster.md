@@ -1,6 +1,6 @@
 # L128: a displaced process spoke for a move from a later roster
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, with [L139](bug-l139-successor-misses-a-leaders-doubt.md). It was what remained of [L94](bug-l94-displaced-process-speaks-for-a-move.md). The developer of that fix found it by reading, and another ran the attack.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, with [L139](bug-l139-successor-misses-a-leaders-doubt.md). It was what remained of [L94](bug-l94-displaced-process-speaks-for-a-move.md). The developer of that fix found it by reading, and another ran the attack.
 
 **How it showed.** B runs twice. The second process helps to move a seat, while the rogue A keeps the first level with that log, out of the other holders' reach. A then has the first certify another move.
 The arbiter of the new roster approved it. A confirmed read then missed a write that the second process had helped to confirm.

@@ -1,6 +1,6 @@
 # L13: a snapshot after a fork silently lost values
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. After a fork, an honest replica installed the other's snapshot and said that it had recovered. It lacked the values of hundreds of confirmed records.
 

@@ -1,6 +1,6 @@
 # L131: a restore left out the only sound disk, if its server had replaced another of its firm
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A tester of the operator's tools found it, on real processes. A firm replaced a server after the backups were taken, and then every disk but the new server's was lost.
 After a restore by the guide, confirmed reads gave the old values, although that disk had the new ones.

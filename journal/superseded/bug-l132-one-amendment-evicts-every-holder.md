@@ -1,6 +1,6 @@
 # L132: one amendment could evict every holder of a shard
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A tester of the operator's tools found it, on real processes. Three firms changed their servers' keys and evicted the old ones, all in one amendment. `sign --client-key` and `publish` passed it.
 No evicted server can be seated again, so the shard that those three held was lost, with its confirmed writes. With two of them a shard [stopped](bug-h200-two-evicted-holders.md).

@@ -1,6 +1,6 @@
 # L133: `publish` let a waiver do without the only disk that was left
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A tester of the operator's tools found it, on real processes. Two holders lost their disks, and the firms signed a waiver that replaced the third by mistake. It was running, and had the only copy.
 `publish` passed that, even with an eviction in the same amendment. A confirmed read then missed a confirmed write.

@@ -1,6 +1,6 @@
 # L139: a successor that missed its leader's pings confirmed in spite of that one's doubt
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L128](bug-l128-displaced-process-in-a-later-roster.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L128](bug-l128-displaced-process-in-a-later-roster.md).
 
 **How it showed.** The developer of that fix named the case as untested. Another developer found the loss, in a test and not on real processes.
 

@@ -1,6 +1,6 @@
 # L14: a healthy replica gave up a confirmed write for a refilled one
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. One honest replica lost its disk, and a rogue refilled it with a log of a later term that lacked a confirmed write. The healthy replica then gave way to that, or had its seat moved by the two.
 

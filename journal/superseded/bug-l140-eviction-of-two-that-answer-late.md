@@ -1,6 +1,6 @@
 # L140: two holders could still be evicted at once, if they answered late
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A tester of [L132](bug-l132-one-amendment-evicts-every-holder.md) found it, on real processes and with no rogue. One amendment evicted a shard's leader and a follower, and both were paused for 0.6 s as it was published.
 `publish` passed it, and the shard stopped. Only a waiver ends that, and it gives up the acknowledged writes that the third lacks. Without the pause the amendment was refused.

@@ -1,6 +1,6 @@
 # L15: a confirmation from a disk that was since lost still counted
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. One honest replica confirmed a write and lost its disk. The other granted its new stream, and only then got the write and confirmed it. A rogue refilled the first without it.
 

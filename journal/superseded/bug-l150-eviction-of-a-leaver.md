@@ -1,6 +1,6 @@
 # L150: `publish` evicted a leaver that had the last honest copy
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A tester of the check for [L127](bug-l127-early-eviction-of-the-last-copy.md) found it, on real processes. C died, and its seat moved to D. Before D was filled, B lost its disk.
 `publish` passed C's eviction on A's word alone. A's copy then went, as a rogue's could, and a confirmed write never came back. Without the eviction, `status` named a waiver that seated C and brought it back.

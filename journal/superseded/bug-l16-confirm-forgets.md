@@ -1,6 +1,6 @@
 # L16: `Confirm` succeeded for a write that was undone
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Once any result is given up, `Confirm` fails for every caller, and after a restart or a crash too.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Once any result is given up, `Confirm` fails for every caller, and after a restart or a crash too.
 
 **How it showed.** Found by the review of fc58454. Two parts of a program shared a client, and a fork undid a write of each. The first part's `Confirm` failed, and the second's succeeded. It also succeeded after a restart, having waited for the receipt and seen it given up.
 

@@ -1,6 +1,6 @@
 # L161: a stamp that a third user owned was passed over
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** It is what remained of [L160](bug-l160-stamp-that-a-group-may-write.md), whose developer named it. A tester of that fix showed it, on real processes.
 The run is that of [L151](bug-l151-stamp-in-a-read-only-directory.md), but the two directories and their files belong to another user for one run, and are then given back.

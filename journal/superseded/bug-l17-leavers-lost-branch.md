@@ -1,6 +1,6 @@
 # L17: a waiver let a leaver's lost branch undo confirmed writes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Keeping leavers' copies brought it about, and seed 5086 of the simulator found it.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Keeping leavers' copies brought it about, and seed 5086 of the simulator found it.
 
 **How it showed.** A rogue forked, and had an honest replica's seat moved on the other branch. Writes were confirmed there. The other honest stayer was then evicted, and the waiver seated the leaver beside its successor.
 The leaver's log ended in a later term, and was elected.

@@ -1,6 +1,6 @@
 # L170: a stamp outlasted a run with another `--run-dir`
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** It was a stated limit of [L72](bug-l72-stamp-outlasts-a-run.md). The developer of [L161](bug-l161-stamp-of-a-third-user.md) showed the loss, on real processes.
 Two holders ran once with another `--run-dir`, as a start by hand has in place of systemd's. Both went back to earlier images and to their first directories, and a waiver left out the third holder. A read that missed a confirmed write was confirmed.

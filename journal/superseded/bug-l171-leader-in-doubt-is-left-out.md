@@ -1,6 +1,6 @@
 # L171: a leader that was in doubt did not answer for the writes that its followers confirmed
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md).
 
 **How it showed.** A tester of that fix named the case as untried. A developer showed the loss in a test, as follows. Another tester showed it on real processes with no rogue: the leader died in doubt, and both followers then lost their disks.
 

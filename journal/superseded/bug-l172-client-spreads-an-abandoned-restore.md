@@ -1,6 +1,6 @@
 # L172: a gateway spread a restore that the firms had abandoned
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. For a server, see [L173](bug-l173-server-obeys-an-abandoned-restore.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. For a server, see [L173](bug-l173-server-obeys-an-abandoned-restore.md).
 
 **How it showed.** A developer followed up a reviewer's lead, on real processes. Seven firms signed a restore and did not use it. The shard's three holders went down in turn, their seats moved, and a write was confirmed.
 A gateway was then restarted on the file with the restore. The shard went back to its first holders, and a read that missed the write was confirmed.

@@ -1,6 +1,6 @@
 # L173: a server obeyed a restore that the firms had abandoned
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, except on a disk that is prepared for a restore. That is open, as [L197](bug-l197-prepared-disk-obeys-an-abandoned-restore.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, except on a disk that is prepared for a restore. That is open, as [L197](bug-l197-prepared-disk-obeys-an-abandoned-restore.md).
 
 **How it showed.** As [L172](bug-l172-client-spreads-an-abandoned-restore.md), and found with it by a developer, on real processes, but a server was started on the file. It spread the restore, which names the seats of its day and awaits no later holder.
 With all three seats moved since, a confirmed write was lost. With two moved, the one holder that had stayed brought it along.

@@ -1,6 +1,6 @@
 # L18: under a waiver a rogue's fork undid confirmed writes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** A rogue kept a side branch of its stream, with a longer log, that only an outside witness had signed. A write was confirmed on the other. One honest replica lost its disk, and the firms signed a waiver
 that kept every seat. The rogue started from the side branch, and won the election. The other honest replica gave way, and no server had the write any more. There was no proof.

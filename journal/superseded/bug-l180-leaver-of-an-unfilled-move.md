@@ -1,6 +1,6 @@
 # L180: a waiver did not wait for the leaver of a move whose newcomer was never filled
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It is [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md), with a move where that has a waiver.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It is [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md), with a move where that has a waiver.
 
 **How it showed.** Found by a tester of the core, on real processes and with no rogue, in three runs of three. A write was confirmed. C died, and its seat moved to D. Before D was filled, A went back to an old disk and B lost its own.
 After the waiver that `status` named, a confirmed read missed the write. C came back with it, was passed over, and would have erased it after `grace`.

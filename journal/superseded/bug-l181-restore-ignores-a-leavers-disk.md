@@ -1,6 +1,6 @@
 # L181: a restore ignored the sound disk of a server whose seats had moved
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A tester of the operator's tools found it, on real processes and with no rogue. A server was down for longer than `absence`, so its seats moved. The others then lost their disks.
 After a restore by the guide, confirmed reads gave the backups' values for all 16 keys that its disk had newer ones of.

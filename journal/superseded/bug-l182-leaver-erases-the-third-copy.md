@@ -1,6 +1,6 @@
 # L182: a leaver that was invited back erased the third copy of confirmed writes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The price is [A90](bug-a90-admission-after-a-resumed-copy.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The price is [A90](bug-a90-admission-after-a-resumed-copy.md).
 
 **How it showed.** Found by a tester of the core, on real processes and with no rogue, in two runs of two. C's seat moved to D, which went down before it was filled. C returned, was invited back, and erased its copy to learn the shard afresh.
 Meanwhile A and B lost their disks. No disk then had the confirmed writes, though only two had been lost.

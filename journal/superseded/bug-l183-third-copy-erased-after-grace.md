@@ -1,6 +1,6 @@
 # L183: after `grace` a leaver erased the third copy of confirmed writes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The price is [H280](bug-h280-holder-pins-a-leavers-copy.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The price is [H280](bug-h280-holder-pins-a-leavers-copy.md).
 
 **How it showed.** The tester of the core who found [L182](bug-l182-leaver-erases-the-third-copy.md) saw it by reading, and a test bore that out. A newcomer stays silent and unfilled for `grace`, and no seat can move meanwhile. The leaver then erases its copy, and two lost disks lose confirmed writes.
 

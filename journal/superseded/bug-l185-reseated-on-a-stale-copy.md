@@ -1,6 +1,6 @@
 # L185: a leaver that was seated again on its old copy answered for writes that it never had
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md).
 
 **How it showed.** Found by a tester of the core, on real processes, in three runs of three. It takes one rogue and no lost disk. A's seat moved to D, and a write was confirmed. D died, and a waiver seated A on its own disk.
 While A was being refilled, the rogue B showed an old disk, and a second waiver left out C. A and B handed over, and a confirmed read missed the write.

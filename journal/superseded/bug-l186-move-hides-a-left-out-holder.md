@@ -1,6 +1,6 @@
 # L186: a later move made an old disk forget the holder that a waiver had left out
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L180](bug-l180-leaver-of-an-unfilled-move.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L180](bug-l180-leaver-of-an-unfilled-move.md).
 
 **How it showed.** Found by a tester of the core, on real processes and with no rogue, in three runs of three. A waiver replaced the dead C by D, which died unfilled. That seat moved on to E. Before E was filled, A went back to an old disk and B lost its own.
 After the named waiver a confirmed read missed a confirmed write, and the shard did not stop when C came back with it.

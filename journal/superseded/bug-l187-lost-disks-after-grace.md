@@ -1,6 +1,6 @@
 # L187: after `grace` two lost disks counted as having lost nothing
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md).
 
 **How it showed.** Found by a tester of the core, on real processes and with no rogue, in three runs of three. Two holders lost their disks, and the firms took longer than `grace` to sign. The third died just before, and the waiver replaced it.
 The other two handed over at once, and a confirmed read missed a confirmed write. The shard did not stop when the third came back.

@@ -1,6 +1,6 @@
 # L188: a leader that a waiver replaced in doubt did not answer for its writes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L171](bug-l171-leader-in-doubt-is-left-out.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L171](bug-l171-leader-in-doubt-is-left-out.md).
 
 **How it showed.** Found by a tester of the core, on real processes and with no rogue, in two runs of two. A leader that was in doubt after a waiver acknowledged a write, and died. A second waiver replaced it, and the write was then confirmed.
 Two disks were lost while the newcomer was being filled. The leader came back and handed over at once, and a confirmed read missed the write.

@@ -1,6 +1,6 @@
 # L189: a holder's word on the writes outlived the log that it was about
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fixes of [L186](bug-l186-move-hides-a-left-out-holder.md) and [L188](bug-l188-leader-is-waived-in-doubt.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fixes of [L186](bug-l186-move-hides-a-left-out-holder.md) and [L188](bug-l188-leader-is-waived-in-doubt.md).
 
 **How it showed.** Found by a tester of the core, on real processes and with no rogue, in three runs of three. As L186, but C is up before the second waiver. While the move's roster stood, the two lost disks awaited nobody, and so handed over. After that waiver a confirmed read missed a confirmed write.
 The test of L188 showed a second way: a newcomer takes the word of two holders, is never filled, and vouches for it after one of those has lost its disk.

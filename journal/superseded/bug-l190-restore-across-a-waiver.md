@@ -1,6 +1,6 @@
 # L190: a disk from after a waiver undid the newer copies of a later restore
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A tester of the operator's tools found it, on real processes and with no rogue. A shard went back to Monday, by a restore or a waiver. Tuesday's copies then arrived, and the firms signed a restore that
 promised every write up to Tuesday. The third holder kept its disk. Both copies gave way to it, and confirmed reads gave Monday's values.

@@ -1,6 +1,6 @@
 # L191: a restore counted on a sound disk that had given the shard up since it was described
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A tester of the operator's tools found it, on real processes and with no rogue. A stand-in described its disk with `backup --keep-disk`. Its seats then went home, and it freed those records.
 The restore counted on it for them, so it refused to start, and advised moving its disk aside. That disk had the only later writes of other shards, and they were lost.

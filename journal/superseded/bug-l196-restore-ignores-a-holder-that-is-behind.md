@@ -1,6 +1,6 @@
 # L196: a restore ignored the sound disk of a holder that was catching up
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A tester of the operator's tools found it, on real processes and with no rogue. A seat moved after the backups. One holder then missed some writes, and was catching up when the other two lost their disks.
 The restore gave its seat to an empty disk, and confirmed reads gave the backups' values for all 24 keys that its disk had newer ones of.

@@ -1,6 +1,6 @@
 # L197: a server on a prepared disk obeys a restore that the firms have abandoned
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. Destroy every file with a signed restore that you do not use.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. Destroy every file with a signed restore that you do not use.
 
 **How it shows.** It is what is left of [L173](bug-l173-server-obeys-an-abandoned-restore.md), and the developer who fixed that found it. A server is started on the file with the restore,
 either on a backup, or for the first time since `backup --keep-disk` described its disk. If a shard's three seats have all moved since the restore was signed, its confirmed writes since then are lost.

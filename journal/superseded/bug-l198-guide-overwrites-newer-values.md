@@ -1,6 +1,6 @@
 # L198: the guide to restoring had firms overwrite newer values
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A tester of the operator's tools found that step 5 said to write again what `missing` lists, although that includes keys with newer confirmed values.
 

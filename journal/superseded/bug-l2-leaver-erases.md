@@ -1,6 +1,6 @@
 # L2: a server that lost its seat deleted what might be the last copy
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. Both stayers lost their disks as a seat moved, or a waiver named servers that had left long before. The one sound copy was erased as soon as its server was unseated, and the waiver started the shard empty.
 

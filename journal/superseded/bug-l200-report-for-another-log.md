@@ -1,6 +1,6 @@
 # L200: a left-out holder's report outlived the log that it was about
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L189](bug-l189-word-for-another-log.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L189](bug-l189-word-for-another-log.md).
 
 **How it showed.** Found by a tester of that fix, on real processes and with no rogue, in four runs of four. A waiver left out C, which was up, and saw two holders with its writes. Both lost their disks before the newcomer was filled.
 For five seconds C still went by their word, and told the two new processes that the shard had its writes. After the next waiver a confirmed read missed a confirmed write.

@@ -1,6 +1,6 @@
 # L202: `grace` ended the wait for a left-out holder before it could claim its writes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It is a sibling of [L187](bug-l187-lost-disks-after-grace.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It is a sibling of [L187](bug-l187-lost-disks-after-grace.md).
 
 **How it showed.** Found by a tester of the fixes for leavers, on real processes and with no rogue, in every one of seven runs. A waiver replaced C. Two disks were lost before the newcomer was filled, and the firms took longer than `grace` to sign the next.
 C ran all that time, with a confirmed write. A confirmed read then missed it.

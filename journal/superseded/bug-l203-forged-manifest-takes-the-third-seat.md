@@ -1,6 +1,6 @@
 # L203: one forged manifest takes a restore's third seat from a sound disk
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is what is left of [L196](bug-l196-restore-ignores-a-holder-that-is-behind.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is what is left of [L196](bug-l196-restore-ignores-a-holder-that-is-behind.md).
 
 **How it shows.** Found by a tester of that fix, on real processes, in two runs of two. A holder whose disk is lost signs a manifest which says that it is catching up, with a later time than the honest holder that really is.
 The restore seats it, and the confirmed writes from after the copies are lost. The time that the firms sign excuses that, but the guide says that a described disk's later writes survive.

@@ -1,6 +1,6 @@
 # L23: any waiver let a rogue undo confirmed writes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed for a branch that no honest replica has acknowledged.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed for a branch that no honest replica has acknowledged.
 
 **How it showed.** With one rogue, and no lost disk. While it led, the rogue logged a long tail on a side branch, which it showed only to an outside witness. On the true branch a write was confirmed.
 It then stayed away until the firms signed a waiver, and started from the side branch. That log was the longest of its term, and was elected. Both honest replicas gave way, and the write was gone, with no proof.

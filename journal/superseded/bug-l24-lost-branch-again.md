@@ -1,6 +1,6 @@
 # L24 and L25: a branch that a move had left behind still won after a waiver
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Two ways round the fix of [L17](bug-l17-leavers-lost-branch.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Two ways round the fix of [L17](bug-l17-leavers-lost-branch.md).
 
 **How it showed.** As there, a rogue forked, a seat moved on one branch, and writes were confirmed on that. The other branch reached a later term. No disk was lost, and a waiver undid those writes.
 

@@ -1,6 +1,6 @@
 # L27: a server that forgets a move lets a fork hide confirmed writes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A machine that goes back with its memory is [L48](bug-l48-machine-goes-back-with-its-memory.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A machine that goes back with its memory is [L48](bug-l48-machine-goes-back-with-its-memory.md).
 
 **How it showed.** A is the rogue, and B and C the honest holders. While C is cut off, A and B move C's seat, the arbiter approves, and writes are confirmed. A keeps a second branch going with C.
 Then B or the arbiter loses its disk, and comes back where it reaches A and C, but nobody who knows of the move.

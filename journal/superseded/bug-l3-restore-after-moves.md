@@ -1,6 +1,6 @@
 # L3: a restore erased shards whose seats had moved since the copies
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A restore goes by the disks that servers will start from.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A restore goes by the disks that servers will start from.
 
 **How it showed.** Found by the review of fc58454. A restore reseated each shard on the servers that held it when the copies were taken, while the guide told servers with sound disks to keep them.
 So present holders that had every write were unseated, and former holders started on disks that had long given the shard up. It came back old, or empty.

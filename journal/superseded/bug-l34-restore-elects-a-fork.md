@@ -1,6 +1,6 @@
 # L34: at a restore a rogue's fork undid writes that the copies had
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A way round the fix of [L18](bug-l18-waiver-elects-a-fork.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A way round the fix of [L18](bug-l18-waiver-elects-a-fork.md).
 
 **How it showed.** A write was confirmed, and both honest servers were then copied. At the restore the rogue started from a side branch with a longer log, and was elected. Both honest replicas gave way, and the write was gone, with no proof.
 

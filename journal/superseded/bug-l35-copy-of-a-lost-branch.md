@@ -1,6 +1,6 @@
 # L35: an honest server's copy of a lost branch undid a confirmed write
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A way round the fix of [L18](bug-l18-waiver-elects-a-fork.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A way round the fix of [L18](bug-l18-waiver-elects-a-fork.md).
 
 **How it showed.** A rogue committed a side branch with one honest replica, in a later term, and a backup of that replica was taken. It lost its disk, was refilled from the true branch, and helped to confirm a write.
 Later it was started on the backup. That proved the fork, and `status` asked for a waiver. The backup then won the election, and the replica that had never lost anything gave way.

@@ -1,6 +1,6 @@
 # L36: a blank opening erased a fallback
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: What [L7b](bug-l7b-kept-signatures-again.md) had left.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: What [L7b](bug-l7b-kept-signatures-again.md) had left.
 
 **How it showed.** With no rogue. A replica had [given way](bug-l9-giving-way.md), and was started on a backup of that state, so it opened blank. The other two lost their disks before it was refilled. The waiver then found no copy at all.
 

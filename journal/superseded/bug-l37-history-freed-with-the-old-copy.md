@@ -1,6 +1,6 @@
 # L37: a refill erased the last honest copy of a history
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It is what [L7b](bug-l7b-kept-signatures-again.md) had left.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It is what [L7b](bug-l7b-kept-signatures-again.md) had left.
 
 **How it showed.** A seat had moved, and the honest stayer went back to an old disk. The rogue refilled it and the successor with the records, and sent no older versions. The stayer freed its old copy, and no honest server had the history any more.
 

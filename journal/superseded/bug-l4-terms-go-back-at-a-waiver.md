@@ -1,6 +1,6 @@
 # L4: a restore lost writes from before the time that it named
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Terms rise with each waiver.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Terms rise with each waiver.
 
 **How it showed.** Found by the review of fc58454. Two disks of a shard were lost, and after a waiver it went on from the third. A later restore had two recent copies and
 one from before that waiver. It brought back the old one's records, and lost writes that had been confirmed long before the recent copies were taken.

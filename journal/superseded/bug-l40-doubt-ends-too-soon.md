@@ -1,6 +1,6 @@
 # L40: the end of a doubt confirmed the writes of the lost branch
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** By going on from where [L27](bug-l27-a-forgotten-move.md)'s test stops. B has forgotten a move, and serves with the rogue A and the leaver C. A write on that side waits, as it should.
 In four ways it was then confirmed, though its branch lacks a confirmed write and cannot be kept.

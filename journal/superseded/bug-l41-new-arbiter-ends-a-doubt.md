@@ -1,6 +1,6 @@
 # L41: a new arbiter answered for moves that it never saw
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** As [L27](bug-l27-a-forgotten-move.md), with an empty disk: B has forgotten a move, and serves with the rogue and the leaver. The firms drain the arbiter, which is out of their reach, and that side hears of it.
 Within a second it confirmed writes on a branch that lacks confirmed ones.

@@ -1,6 +1,6 @@
 # L42: a waiver that missed a move hid confirmed writes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** As [L27](bug-l27-a-forgotten-move.md), with an empty disk: B has forgotten a move, and serves with the rogue and the leaver. `status` there said that the shard waits for its arbiter, and named a waiver.
 The firms sign one for the three seats that they know of. Within a second that side confirmed writes on a branch that lacks confirmed ones.

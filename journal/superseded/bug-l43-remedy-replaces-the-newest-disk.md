@@ -1,6 +1,6 @@
 # L43: after a restore, the remedy for `differ` replaced the newest disk
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. Before the fix of [L34](bug-l34-restore-elects-a-fork.md), these restores went on by themselves.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. Before the fix of [L34](bug-l34-restore-elects-a-fork.md), these restores went on by themselves.
 
 **How it showed.** With no rogue. A restore had stopped as in [H67](bug-h67-restore-from-disks-far-apart.md), and the test did what `status` said: keep every disk, sign a waiver, and when that fails, replace the leader.
 The leader had the sound disk. The shard went on from the old copy, and a read missed a confirmed write that the restore was to keep. The replaced server still had its copy eight minutes later, and is meant to keep it for `grace`.

@@ -1,6 +1,6 @@
 # L46: a waiver left out the only holder that knew of a move
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed in two steps. The second has the price [H95](bug-h95-waiver-waits-for-a-dead-holder.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed in two steps. The second has the price [H95](bug-h95-waiver-waits-for-a-dead-holder.md).
 
 **How it showed.** In writing down [the argument](doubts.md). It is [L27](bug-l27-a-forgotten-move.md)'s fork with no lost disk. On the far side B and the arbiter both seem dead, so the firms give B's seat to another server by a waiver, as `status` advised.
 That side then confirmed writes on a branch that lacks confirmed ones.

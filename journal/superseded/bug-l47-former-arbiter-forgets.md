@@ -1,6 +1,6 @@
 # L47: a former arbiter passed on a rival of a move that it had forgotten
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** In writing down [the argument](doubts.md). The arbiter approves a move, loses its disk, comes back on the far side of [L27](bug-l27-a-forgotten-move.md)'s fork, and is drained there. It passed the rival to the next arbiter, which approved it.
 

@@ -1,6 +1,6 @@
 # L48: a machine that goes back with its memory forgets a move unseen
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. No fix is possible, short of asking the arbiter before every confirmation.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. No fix is possible, short of asking the arbiter before every confirmation.
 
 **How it shows.** As [L27](bug-l27-a-forgotten-move.md), but B's old disk comes with its [stamp](doubts.md). That takes a snapshot of a running machine's memory, a machine from which the server was moved and that has not rebooted, or a `--run-dir` that is in the image, or was [out of the server's sight](bug-l170-stamp-in-an-earlier-directory.md) for a run.
 

@@ -1,6 +1,6 @@
 # L49: a successor that a waiver had missed gave up confirmed writes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** By going on from where [L42](bug-l42-waiver-ends-a-doubt.md)'s test stops. The shard waits for the successor, which alone has the confirmed write. The firms seat it beside a holder that has gone on without it.
 It gave way to that one's log, and the write was lost.

@@ -1,6 +1,6 @@
 # L5: an old disk was given up for an older one
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. One disk was lost and another went back a little, while the third replica was far behind. The most complete copy erased itself, and the waiver went on from the worst.
 

@@ -1,6 +1,6 @@
 # L50: a withheld move and a waiver undid confirmed writes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. An approver asks both stayers first.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. An approver asks both stayers first.
 
 **How it showed.** In a test of the excuse that a log "has gone on by a move" ([L18](bug-l18-waiver-elects-a-fork.md)), with one rogue and one lost disk. A is the rogue. It has B certify the move of C's seat, and keeps that move to itself.
 B loses its disk, hears from the arbiter of no move, and is refilled by C and a second branch of A's. A write is confirmed. A then has the move approved, which stops the shard, and `status` names a waiver.

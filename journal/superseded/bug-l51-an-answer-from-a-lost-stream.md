@@ -1,6 +1,6 @@
 # L51: a leaver kept a stayer's word after that one's disk went back
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** In a test of the fix of [L50](bug-l50-a-withheld-move.md). The honest stayer restarted out of the leaver's hearing, and told it that it held the move. Its disk then went back to before the move.
 The leaver let it join, and a write was confirmed on the rogue's other branch, all within `patience`. The rogue then answered too, and the leaver approved the move. That is the state in which L50's waiver undoes the write.

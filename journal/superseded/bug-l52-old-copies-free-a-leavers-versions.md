@@ -1,6 +1,6 @@
 # L52: old copies had a leaver delete the only versions
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A way round the fix of [L37](bug-l37-history-freed-with-the-old-copy.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A way round the fix of [L37](bug-l37-history-freed-with-the-old-copy.md).
 
 **How it showed.** With no rogue. Only a server that had left still had a key's older versions. Two holders were started on old copies, under a waiver, and the newest disk joined them a little later.
 The leaver had deleted its versions by then, and no server had them.

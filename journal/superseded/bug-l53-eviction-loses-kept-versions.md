@@ -1,6 +1,6 @@
 # L53: an eviction, and an export, overlooked the versions that a leaver keeps
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It is what the fix of [L37](bug-l37-history-freed-with-the-old-copy.md) had left.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It is what the fix of [L37](bug-l37-history-freed-with-the-old-copy.md) had left.
 
 **How it showed.** `charter publish` let the firms evict a server that had the only copy of some versions. Nobody asks an evicted server, so they were lost. And an export ended a key's history early, where a client's `History` had all of it.
 

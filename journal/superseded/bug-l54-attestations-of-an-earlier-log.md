@@ -1,6 +1,6 @@
 # L54: attestations of an earlier log undid a confirmed write
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The fix of [H67](bug-h67-restore-from-disks-far-apart.md) caused it.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. The fix of [H67](bug-h67-restore-from-disks-far-apart.md) caused it.
 
 **How it showed.** Both honest disks went back unseen, as in [P16](bug-p16-two-old-disks.md), and the shard went on. A write was confirmed. The rogue had kept the longer log from before, with its peers' attestations.
 At a restore it led with that log. The honest copy gave way, and a read missed the write, with no proof.

@@ -1,6 +1,6 @@
 # L55: no holder could take the versions behind a withheld stretch
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It is what the fix of [L37](bug-l37-history-freed-with-the-old-copy.md) had left.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It is what the fix of [L37](bug-l37-history-freed-with-the-old-copy.md) had left.
 
 **How it showed.** One honest replica was new, and the other had gone back to an old disk. So only the rogue had a stretch of the shard's versions, and it withheld that. The old disk kept the earlier ones as a spare.
 But no other server could take them, so they were lost with that disk.

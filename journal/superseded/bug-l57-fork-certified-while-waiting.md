@@ -1,6 +1,6 @@
 # L57: a witness that waited to join let a fork go unproven
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A witness that has not joined drops none of its verified log.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A witness that has not joined drops none of its verified log.
 
 **How it showed.** In an attack on [H32](bug-h32-log-of-a-stopped-shard.md). A rogue had a write acknowledged by one follower. That one went back to an old disk, while the other was down for many times `grace`.
 The rogue showed the first a branch without the write. When the other returned, it skipped to that branch. The write was gone, and everyone trusted the rogue. Without the fix of H32, the same run ended in a proof.

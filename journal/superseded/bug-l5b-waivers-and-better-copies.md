@@ -1,6 +1,6 @@
 # L5b: a waiver went on from a worse copy than there was
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Two cases, with no rogue.
 

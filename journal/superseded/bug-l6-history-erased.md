@@ -1,6 +1,6 @@
 # L6: history was erased when seats moved
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. The three holders were absent in turn, while each successor was still fetching old versions. Each leaver deleted its own when it returned.
 

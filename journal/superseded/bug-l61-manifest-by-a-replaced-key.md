@@ -1,6 +1,6 @@
 # L61: a replaced key signed a manifest for its heir
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Only the key that held a seat signs for it.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Only the key that held a seat signs for it.
 
 **How it showed.** In an attack on [L8](bug-l8-one-firms-manifest.md). A server's key was stolen, and replaced. The thief signed a manifest that listed the seats of the new key, and it was taken.
 With its own manifest, one firm could so be both of a shard's two copies. The test stops at the signature, and runs no such restore.

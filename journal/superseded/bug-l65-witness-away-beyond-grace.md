@@ -1,6 +1,6 @@
 # L65: a fork went unproven if a witness was away for over twice `grace`
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed for a witness that is down. Open for one that the rogue goes on feeding while the two witnesses are apart.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed for a witness that is down. Open for one that the rogue goes on feeding while the two witnesses are apart.
 
 **How it showed.** A rogue leader had a write acknowledged by one follower, which then went down before it learnt that the write was committed. The rogue went on with the other follower, on a branch without the write.
 Some days later the first returned, skipped to that branch, and dropped the write. No disk was lost, and nobody held a proof. The write was never confirmed.

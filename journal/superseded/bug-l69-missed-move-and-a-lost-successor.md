@@ -1,6 +1,6 @@
 # L69, L73: after a waiver that had missed a move, too few were waited for
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** In tests of [the rule](doubts.md), with one rogue and one lost disk. A waiver misses a move, after which writes were confirmed, and leaves out the honest stayer.
 

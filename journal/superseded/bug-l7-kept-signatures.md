@@ -1,6 +1,6 @@
 # L7: kept signatures made both honest replicas erase the shard
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. Each honest server had once lost a disk. A rogue had kept a signature of each from before, and showed both, at once or in turn. Each opened blank, and only the rogue had the records.
 

@@ -1,6 +1,6 @@
 # L70: a former arbiter and the next counted `grace` apart
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** In a test of the limit that [L47](bug-l47-former-arbiter-forgets.md) left. The arbiter is drained while it is cut off, so the next has waited out `grace` first. That one may then approve a move by itself, and lose its disk.
 The former passed it a rival as if in time, and it approved that without the leaver's word. Beside a rogue that forks, both sides would confirm writes.

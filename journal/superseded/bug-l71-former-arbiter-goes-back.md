@@ -1,6 +1,6 @@
 # L71: an arbiter that had handed over went back into office
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** By attacking "a former approves nothing once it knows that it is one", in [the argument](doubts.md). A rogue forks. On one side a waiver replaces B, the arbiter hands over, and writes are confirmed.
 The arbiter's disk then goes back to before the waiver, while its machine stays up. On B's side it approved a move, and writes were confirmed there too.

@@ -1,6 +1,6 @@
 # L76: an eviction overlooked the versions that only a holder had
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It is what the fix of [L53](bug-l53-eviction-loses-kept-versions.md) had left.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It is what the fix of [L53](bug-l53-eviction-loses-kept-versions.md) had left.
 
 **How it showed.** In an attack on that fix, in the check alone. Two holders had been refilled, had given up waiting for older versions, and so said that they were whole. `charter publish` let the firms evict the third, which alone had those versions.
 

@@ -1,6 +1,6 @@
 # L7b: a kept signature could still erase the last honest copy
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A blank opening keeps the old log until the refill is done.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A blank opening keeps the old log until the refill is done.
 
 **How it showed.** [Ask before erasing](keeping-the-last-copy.md) excuses two kinds of peer from saying that they have the records. A rogue with a signature from before a lost disk could use either.
 

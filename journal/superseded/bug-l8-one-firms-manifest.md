@@ -1,6 +1,6 @@
 # L8: one firm's manifest made a restore empty any shard
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: No manifest is believed alone.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: No manifest is believed alone.
 
 **How it showed.** Found by the review of fc58454. A firm edited the seats and the time in its `backup.json`. The restore seated the servers that it named, none of which had the shard.
 

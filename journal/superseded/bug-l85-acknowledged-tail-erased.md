@@ -1,6 +1,6 @@
 # L85: a copy that a waiver left out was erased with the only copy of an acknowledged write
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** Seeds 8126 and 13130 of the simulator, at c119155. In 13130 there was no rogue. The leader answered a client on one follower's acknowledgement, and lost its disk.
 A waiver then left that follower out. Five seconds later it had erased its copy, which it should have [kept for `grace`](keeping-the-last-copy.md) so that the firms could still name it.

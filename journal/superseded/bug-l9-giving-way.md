@@ -1,6 +1,6 @@
 # L9: the replica that gave way after a fork erased first
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. After a fork one honest replica opened blank, to be refilled by the other. If that other then lost its disk, the shard started again empty and confirmed "not found". If it was evicted, a waiver lost every record.
 

@@ -1,6 +1,6 @@
 # L93: a disk came back with a move that its server had since gone without
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L50](bug-l50-a-withheld-move.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L50](bug-l50-a-withheld-move.md).
 
 **How it showed.** Found by a tester of that fix, in a test. The rogue A keeps a move that B has certified. B starts on an empty directory, as when its volume is not mounted, and is refilled from A's other branch, with the leaver C. A write is confirmed.
 B's first disk then comes back, while C is cut off for a few seconds. B told the arbiter that it still held the move, and that was approved. C erased the only copy of the write. No waiver was needed.

@@ -1,6 +1,6 @@
 # L94: a displaced process spoke for a move
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed within the roster in which the second process starts. [L128](bug-l128-displaced-process-in-a-later-roster.md) extends it to later rosters. A first process in doubt is [L117](bug-l117-first-process-asks-last.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed within the roster in which the second process starts. [L128](bug-l128-displaced-process-in-a-later-roster.md) extends it to later rosters. A first process in doubt is [L117](bug-l117-first-process-asks-last.md).
 
 **How it showed.** Found by a tester of the fix of [L50](bug-l50-a-withheld-move.md). As [L93](bug-l93-a-disk-comes-back-with-a-move.md), but B's first process has run all along. Its firm took that machine for dead, and started B on another. The first reaches the arbiter and the rogue, and not the leaver.
 It said that it held the move, the move was approved, and a write that the second process had helped to confirm was lost.

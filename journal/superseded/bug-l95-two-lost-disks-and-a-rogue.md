@@ -1,6 +1,6 @@
 # L95: two lost disks and a rogue lose confirmed writes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. No fix is possible. It is the limit of [L46](bug-l46-waiver-leaves-out-the-signer.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. No fix is possible. It is the limit of [L46](bug-l46-waiver-leaves-out-the-signer.md).
 
 **How it shows.** A and B give C's seat to the arbiter X while C is cut off, and writes are confirmed. A and B then lose their disks. X is a rogue, and denies the move.
 Under the waiver that `status` names, the shard goes on from C's copy, and confirms reads that miss those writes. It is the same with no move, if a shard's third holder is the rogue and shows an older disk.

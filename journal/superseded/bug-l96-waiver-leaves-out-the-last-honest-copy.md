@@ -1,6 +1,6 @@
 # L96: a waiver left out the last honest copy of a confirmed write
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. [L126](bug-l126-waiver-beside-a-disk-with-its-stamp.md) extends it to a disk that goes back without a reboot. [L127](bug-l127-early-eviction-of-the-last-copy.md) is where it stops.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. [L126](bug-l126-waiver-beside-a-disk-with-its-stamp.md) extends it to a disk that goes back without a reboot. [L127](bug-l127-early-eviction-of-the-last-copy.md) is where it stops.
 
 **How it showed.** Found by a tester of [the rule for doubts](doubts.md), in random histories. A write is confirmed. C is then cut off, and B loses its disk. The firms take C for dead, and replace it by a waiver.
 The rogue A shows a copy from before the write, and the shard goes on from that. Once C had said that no seat had moved, reads that missed the write were confirmed. An honest A on an old disk did as well.

@@ -1,6 +1,6 @@
 # L97: a fork went unproven if a waiver replaced its witness
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L65](bug-l65-witness-away-beyond-grace.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a way round the fix of [L65](bug-l65-witness-away-beyond-grace.md).
 
 **How it showed.** Found by a tester of that fix, in a test. A rogue leader had a write acknowledged by one follower, which was then cut off, and went on with the other on a branch without it. The firms replaced the first by a waiver.
 It came back, even within `grace`, and the write was gone with no proof. After a move in place of the waiver, the fork was proven.

@@ -1,6 +1,6 @@
 # P10: auditing adds over a tenth to the traffic of a lightly loaded union
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open at a few calls a second for each shard, where the only remedy that we see would slow confirmation. Narrowed at 3,000 calls a second.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open at a few calls a second for each shard, where the only remedy that we see would slow confirmation. Narrowed at 3,000 calls a second.
 
 **How it showed.** At 3,000 calls a second, the outside check measured 11.8% on 16 idle cores, and 8.0% on six. At fc58454 it measured 11.8% and 8.6%, so no repair caused it. At 300 calls a second it is 15%.
 

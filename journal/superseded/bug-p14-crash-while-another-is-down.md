@@ -1,6 +1,6 @@
 # P14: a shard waits if one replica restarts after a crash while another is down
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. To serve would risk a stale read and a lost write.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. To serve would risk a stale read and a lost write.
 
 **How it showed.** A is down. B crashes, and starts again on its own disk. B and C run, reach each other and have every write, and the shard refuses all calls until A is back or the firms sign a waiver.
 

@@ -1,6 +1,6 @@
 # P16: two old disks serve old data to a client that has seen nothing newer
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. Nobody who takes part knows that anything is lost.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. Nobody who takes part knows that anything is lost.
 
 **How it showed.** C is cut off, and A and B acknowledge a write. Both their disks go back to copies from before it, but from after the cut. The cut heals, and a new client reads the old value. The write was never confirmed, since C did not have it.
 

@@ -1,6 +1,6 @@
 # P29: a rogue that confirms nothing holds up `Confirm`
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. To do without that witness would confirm writes that can still be undone.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. To do without that witness would confirm writes that can still be undone.
 
 **How it showed.** A replica follows, answers every challenge and stays trusted, but tells clients nothing of their receipts. Calls are served, and no receipt of its shards is confirmed.
 

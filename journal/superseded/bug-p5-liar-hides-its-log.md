@@ -1,6 +1,6 @@
 # P5: a liar that hides its log is not proven guilty
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open, as no proof can exist; the liar ends suspected, or with an admission on its record.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open, as no proof can exist; the liar ends suspected, or with an admission on its record.
 
 **How it shows.** A rogue signs a false message at a position that no witness has verified, and then says that it has lost its disk. Nobody acts on the message. There is no proof.
 

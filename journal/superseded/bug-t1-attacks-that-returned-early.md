@@ -1,6 +1,6 @@
 # T1: six tests of attacks returned before their second half
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. Five tests of undoing a confirmed write ended as soon as their write was not confirmed, and then overwrote the key before they read it. A sixth ended when a read was refused, before its demand for a proof.
 

@@ -1,6 +1,6 @@
 # T2: tests were dropped with the mechanisms that they had tested
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** Found by the review of fc58454. No test demanded that a signature outlasts its witness's restart, and none bounded what a flood does to a batch.
 

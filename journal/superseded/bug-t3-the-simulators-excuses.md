@@ -1,6 +1,6 @@
 # T3: the simulator's excuses
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. Runs passed in which true receipts were given up, or a server never led again.
 

@@ -1,6 +1,6 @@
 # T4: the runs that the simulator lacked
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. Thousands of seeds passed on code in which a returning server made both its peers erase a shard (L1), and a leaver deleted the last copy (L2).
 

@@ -1,6 +1,6 @@
 # T5: the black-box check's allowances
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Without them it found [H36](bug-h36-last-commit-of-a-run-dropped.md) and [H37](bug-h37-dropped-before-it-was-confirmed.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Without them it found [H36](bug-h36-last-commit-of-a-run-dropped.md) and [H37](bug-h37-dropped-before-it-was-confirmed.md).
 
 **How it showed.** Found by the review of fc58454. `blackbox` passed runs in which thousands of true receipts were given up, and helped some scenarios to pass.
 

@@ -1,6 +1,6 @@
 # T6: no fork in the lab undid a write
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: One does now, on real processes.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: One does now, on real processes.
 
 **How it showed.** Found by the review of fc58454. The lab's forks differ only by an idle input, so both branches give the same results. That a confirmed write survives a fork, and that an undone one is listed, had been checked only in virtual time.
 

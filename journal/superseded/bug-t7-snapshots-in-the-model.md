@@ -1,6 +1,6 @@
 # T7: the model had no snapshots and no skips
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. Every search passed, while a rogue could undo a confirmed write by a snapshot.
 

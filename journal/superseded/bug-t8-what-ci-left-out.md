@@ -1,6 +1,6 @@
 # T8: what CI left out
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. `blackbox` and the simulator's planted bugs ran only by hand, so either could break unseen. And a flaky test that had passed once was not run again.
 

@@ -1,6 +1,6 @@
 # T9: the simulator blamed the store for what the waiver for a last copy undoes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a false alarm of the simulator, and no bug of the store.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It was a false alarm of the simulator, and no bug of the store.
 
 **How it showed.** Found by a developer of the simulator, in a scripted run of [L96](bug-l96-waiver-leaves-out-the-last-honest-copy.md). Two holders went back to old disks, and a waiver left out the third. That one came back, and 0.3 s later the shard stopped for it.
 A write from between the two was never confirmed, and the waiver that `status` names undid it, as L96 says that it does. The oracle called the history not linearizable. No random seed is known to have shown it.

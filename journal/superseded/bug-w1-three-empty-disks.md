@@ -1,6 +1,6 @@
 # W1: three empty disks served an empty shard
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: This also mends the part of L2 in which a waiver started a shard empty.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: This also mends the part of L2 in which a waiver started a shard empty.
 
 **How it showed.** Found by the review of fc58454. A shard's three servers started on empty directories, as when volumes are not mounted. Confirmed keys read as absent, and a create-if-absent succeeded a second time. A waiver that named three servers with no log did the same.
 

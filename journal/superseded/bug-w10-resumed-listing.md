@@ -1,6 +1,6 @@
 # W10: a resumed listing mixed two moments
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A listing finishes each shard as of the heads at which it began it, or fails.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A listing finishes each shard as of the heads at which it began it, or fails.
 
 **How it showed.** Found by the review of fc58454. Trades moved from one key to another between an interruption and `list --resume`. A fifth were listed under neither.
 

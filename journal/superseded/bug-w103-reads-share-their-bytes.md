@@ -1,6 +1,6 @@
 # W103: the Go client gave concurrent reads the same bytes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** A tester of the clients found it, on real processes and with no fault. A hundred goroutines read one value of 1 MiB, and each then changed it in place, as decryption does. Of 500 reads, 134 had bytes that nobody had written.
 

@@ -1,6 +1,6 @@
 # W104: three small wrong answers by HTTP
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 A tester of the clients found these on real processes, with no fault.
 

@@ -1,6 +1,6 @@
 # W105: an import of changes left old values, with no fault at all
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
 
 **How it showed.** Found by a tester of the clients, on real processes. A union was moved by the guide, under writes. One export with `--since` was larger than a batch of the import, and slow enough to read its heads twice.
 Its import left about one key in twenty alone, as if somebody had written those in the new union. Nobody had.

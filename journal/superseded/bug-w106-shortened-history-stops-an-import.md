@@ -1,6 +1,6 @@
 # W106: an import left a busy key at an old value
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
 
 **How it showed.** Found by a tester of the clients, on real processes. A balance was imported at 0, then after 4,000 writes, and then at 0 again. The last import left it alone. Deleting the key's imported history, which the guide allows, did the same.
 

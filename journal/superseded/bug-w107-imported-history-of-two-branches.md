@@ -1,6 +1,6 @@
 # W107: an imported history mixed two branches
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A history follows the branch of the export that was imported last, unless [that is the undone one](bug-w145-export-from-before-a-restore.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A history follows the branch of the export that was imported last, unless [that is the undone one](bug-w145-export-from-before-a-restore.md).
 
 **How it showed.** Found by a tester of the operator's tools, on real processes. A write was exported and imported, and a restore of the old union then undid it. After a new full export was imported with `--overwrite`,
 the key's imported history showed the undone write as its last, and the verifier called it invalid.

@@ -1,6 +1,6 @@
 # W108: two series that overlap may each write a record, if its key's history is deleted
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. An import no longer goes by the imported history.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. An import no longer goes by the imported history.
 
 **How it shows.** Found by the developer of [W106](bug-w106-shortened-history-stops-an-import.md)'s fix, which caused it. Two series of one union, with other prefixes, both have a key. One writes a record, and the key is then written again.
 Somebody deletes the key's imported history. The other series writes that record once more, and reports nothing. Before that fix it left the key alone, as it did any value that recurred.

@@ -1,6 +1,6 @@
 # W120: two series that overlap wrote one record twice
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
 
 **How it showed.** Found by a tester of the fix of [W106](bug-w106-shortened-history-stops-an-import.md), on real processes. That fix caused it.
 An import of all keys was killed after it had written a new key, and before it had stored that key's history. A program then swapped the key's value, through the same gateway.

@@ -1,6 +1,6 @@
 # W1202: with true clocks, a shard's revision lagged an earlier write elsewhere
 
-> **Superseded** by [servers-by-intervals.md](servers-by-intervals.md): servers no longer keep the time.
+> **Superseded** by [servers-by-intervals.md](../servers-by-intervals.md): servers no longer keep the time.
 
 A leader goes by the earliest of three clocks, and knew the others' only from their last pings. On crowded cores a ping waits for longer than a write takes. In 6 of 1,811 tries, STM's first read then had a revision
 below that of a put which another shard had acknowledged, and its next read missed that put. Its commit would have noticed, but its function saw the old state. That should take wrong clocks.

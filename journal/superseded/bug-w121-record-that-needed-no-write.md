@@ -1,6 +1,6 @@
 # W121: a series that was imported again undid a user's write
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
 
 **How it showed.** Found by a tester of the fix of [W105](bug-w105-overtaken-version-stops-an-import.md), on real processes. It is older than that fix.
 Three exports had a balance at 1, at 1 again, and at 3. Users then wrote it in the new union, which was restored from copies of two ages: the balance kept the user's write, and its imported history went back to the first export.

@@ -1,6 +1,6 @@
 # W1221: a caller was answered before all its shards had reached the revision
 
-> **Superseded** by [the-deciding-shard.md](the-deciding-shard.md): the next birth now orders the adds, so no caller waits for every shard.
+> **Superseded** by [the-deciding-shard.md](../the-deciding-shard.md): the next birth now orders the adds, so no caller waits for every shard.
 
 A coordinator carried the outcome only to the shards that it had prepared itself. But it can hear of a commit earlier, in two ways:
 

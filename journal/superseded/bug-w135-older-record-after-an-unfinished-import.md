@@ -1,6 +1,6 @@
 # W135: an overlapping series wrote an older record after a newer one
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
 
 **How it showed.** Found by a tester of the fix of [W120](bug-w120-overlapping-series-write-a-record-twice.md), on real processes.
 An import of all keys was killed after it had written a balance of 100, and before it had stored that key's history. A user wrote 0.

@@ -1,6 +1,6 @@
 # W136: a record that had been left alone undid a user's write after a restore
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
 
 **How it showed.** Found by a tester of the fix of [W121](bug-w121-record-that-needed-no-write.md), on real processes.
 The second of three exports was left alone, since users wrote its keys while its import was interrupted. The third was imported, and users wrote again.

@@ -1,6 +1,6 @@
 # W137: an import through another client can undo a user's write
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: An import replaces only a version that a logged intent shows to be an import's write of an older record.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: An import replaces only a version that a logged intent shows to be an import's write of an older record.
 
 **How it shows.** It is what remains of [W135](bug-w135-older-record-after-an-unfinished-import.md) and [W136](bug-w136-record-that-was-left-alone.md), whose developer named it. A tester of their fix showed both cases, on real processes.
 

@@ -1,6 +1,6 @@
 # W138: after a resumed import, later exports leave a key alone
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. An import's write is known as such however that import ends.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. An import's write is known as such however that import ends.
 
 **How it shows.** Found by a tester of that fix, on real processes. Users write some keys between two imports of a series. The second import replaces those values, is killed before it has stored their histories, and is run again.
 Each later export of those keys then leaves them alone, with exit status 4, though nobody else has written them since. That was 9 keys of 120, and none if the import was not killed. `--overwrite` writes them, and the series then goes on.

@@ -1,6 +1,6 @@
 # W145: an export from before a restore replaced a key's true history, and its value
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Such an export adds only the versions that the history leads back to.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Such an export adds only the versions that the history leads back to.
 
 **How it showed.** Found by the developer of [W137](bug-w137-imports-through-two-clients.md)'s fix, from a tester's suspicion, and shown on real processes. The old union was restored, a key was written again, and that was imported.
 A series of another prefix, exported before the restore, was imported next. The key got an undone value, with exit status 0. Its imported history lost the true version, and listed the undone ones.

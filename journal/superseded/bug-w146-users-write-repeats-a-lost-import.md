@@ -1,6 +1,6 @@
 # W146: after a restore, a user's write that repeats an import's lost write is replaced
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. After a waiver or a restore, only an intent that names the very version counts.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. After a waiver or a restore, only an intent that names the very version counts.
 
 **How it shows.** Found by a tester of that fix, on real processes. An import changes some keys from "open" to "settled", and ends well. The new union is restored from copies of two ages, which loses some of those writes but not their intents.
 A program makes the same change through the importer's gateway, on the condition of the key's revision, and has it confirmed. The series is imported again, and its next export replaces that write, without `--overwrite` and without reporting the key.

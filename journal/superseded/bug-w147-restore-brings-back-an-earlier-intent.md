@@ -1,6 +1,6 @@
 # W147: a record is written twice if a restore brings back an earlier intent for its write
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A waiver or a restore voids pending intents.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A waiver or a restore voids pending intents.
 
 **How it shows.** That fix's model test came upon it, and a tester of the fix showed it on real processes. Some keys held "a", "b" and "a" in the old union. An import of the first record is killed between its intents and its writes.
 Another series writes the third, through the same client. A restore from copies of two ages keeps some of those writes, and loses their intents. Both series are imported again.

@@ -1,6 +1,6 @@
 # W150: an older export brought back a key whose delete had needed no write
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. Such a delete logs an intent too.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. Such a delete logs an intent too.
 
 **How it showed.** Found by a tester of the import, on real processes. An export had a key as deleted, and the new union had never held it. An older export of another prefix then wrote it, with exit status 0, and with a value that a restore had undone.
 

@@ -1,6 +1,6 @@
 # W151: two overlapping imports at once left the older record, and neither said so
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. An import writes its record anyway if an older one's write is pending, or else reports the key.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. An import writes its record anyway if an older one's write is pending, or else reports the key.
 
 **How it showed.** Found by a tester of the import, on real processes. A key went from "a" to "b" and back. One import's put of "b" was on its way when another found "a" and ended. Both had exit status 0, and the key kept "b".
 

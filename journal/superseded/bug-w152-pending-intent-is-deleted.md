@@ -1,6 +1,6 @@
 # W152: a record can be written twice if its intent is deleted while its write is on its way
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. No user's write is undone. It is what remains of [W147](bug-w147-restore-brings-back-an-earlier-intent.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. No user's write is undone. It is what remains of [W147](bug-w147-restore-brings-back-an-earlier-intent.md).
 
 **How it shows.** Found by the developer of that fix, in a test with a union in memory. A key held "a", "b" and "a". An import of the third record is killed with its put on the way, and somebody deletes the key's intents.
 An import of the first record logs the same request, through the same client, and only then does the put arrive. It counts as the first record's, so the second follows it, and the third is written again.
@@ -12,4 +12,4 @@ A mark in the write itself would change the rules.
 
 **Test.** `TestRecordIsWrittenOnceAlthoughItsPendingIntentIsDeleted`, which is expected to fail.
 
-**What to do.** Keep `.imported/intents/` until the last import, as [the guide](../docs/use/export.md#importing) says.
+**What to do.** Keep `.imported/intents/` until the last import, as [the guide](../../docs/use/export.md#importing) says.

@@ -1,6 +1,6 @@
 # W160: after a waiver, a conditional write replaced a value that its caller had never read
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed for the client that showed the revision. [W170 to W172](bug-w170-revisions-that-repeat.md) are what is left. Found by a tester of the clients, on real processes.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed for the client that showed the revision. [W170 to W172](bug-w170-revisions-that-repeat.md) are what is left. Found by a tester of the clients, on real processes.
 
 **How it showed.** A caller read a balance at revision 22. Two disks were lost, and the firms signed a waiver. Another firm wrote the key until it was at revision 22 again, and had that confirmed.
 The first caller's write with `If-Match: "22"` replaced it, and was confirmed too.

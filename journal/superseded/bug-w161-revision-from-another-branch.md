@@ -1,6 +1,6 @@
 # W161: after a fork, a conditional write replaced a value that its caller had never read
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed for the client that showed the revision, once it knows. [W170 to W172](bug-w170-revisions-that-repeat.md) are what is left. Found by a tester of the clients, on real processes.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed for the client that showed the revision, once it knows. [W170 to W172](bug-w170-revisions-that-repeat.md) are what is left. Found by a tester of the clients, on real processes.
 
 **How it showed.** A rogue leader showed one caller a balance at revision 35, and let another write the key up to revision 35 on a second branch. That branch was kept, and the rogue exposed.
 The first caller's write with `If-Match: "35"` replaced the confirmed balance, and was confirmed too. The guide had called that safe.

@@ -1,6 +1,6 @@
 # W162: a wish for confirmation was dropped, and the caller was told OK
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** Found by a tester of the clients, on real processes. With a replica down, a put with `ledgerwatch-confirm: true` succeeded at once if eight other `ledgerwatch-` entries came before it, as the guide's own snippet adds in a loop. So it did after an earlier `false`, over HTTP too.
 

@@ -1,6 +1,6 @@
 # W166: a receipt for one payment passed for that of another
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** Found by a tester of the clients, on real processes. In eight minutes a search found payments of EUR 10 and EUR 9,000,000 whose digests start with the same 16 digits. Those were all that the verifier showed of a receipt's value.
 

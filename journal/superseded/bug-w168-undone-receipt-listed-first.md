@@ -1,6 +1,6 @@
 # W168: `receipts --out` saved the receipt of an undone write as the newest
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed.
 
 **How it showed.** Found on real processes by a tester of the clients, after a waiver, and by a tester of the operator's tools, after a restore.
 

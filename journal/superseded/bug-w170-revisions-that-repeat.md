@@ -1,6 +1,6 @@
 # W170 to W172: a condition can still hold of a value that its caller never read
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open, but W170 is fixed for a write that asks for confirmation. They are what a fix in the client leaves of [W160](bug-w160-revision-from-before-a-waiver.md) and [W161](bug-w161-revision-from-another-branch.md), and were found by the developer of that fix.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open, but W170 is fixed for a write that asks for confirmation. They are what a fix in the client leaves of [W160](bug-w160-revision-from-before-a-waiver.md) and [W161](bug-w161-revision-from-another-branch.md), and were found by the developer of that fix.
 
 Each needs a read that is undone, and a key that comes back to the same revision. A rogue leader can aim at that. A caller is safe if it has its read confirmed (`docs/use/calling.md`).
 

@@ -1,6 +1,6 @@
 # W173 to W177: ways round the guard of revisions that repeat
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. All were gaps in the fix of [W160](bug-w160-revision-from-before-a-waiver.md) and [W161](bug-w161-revision-from-another-branch.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. All were gaps in the fix of [W160](bug-w160-revision-from-before-a-waiver.md) and [W161](bug-w161-revision-from-another-branch.md).
 > Found by two testers of the clients: W175 by reading, and the others on real processes.
 
 In each, a conditional write replaced a value that its caller had never seen, through the very gateway that had shown the old one.

@@ -1,6 +1,6 @@
 # W18: an import succeeded, and a fork undid part of it
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: An import's bookmark moves only once the writes before it are confirmed.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: An import's bookmark moves only once the writes before it are confirmed.
 
 **How it showed.** A leader forked, and an import's writes went to the branch that was given up. The import reported success. If its bookmark was in another shard, a second run said "imported already", and wrote nothing.
 

@@ -1,6 +1,6 @@
 # W181: an older record that is imported between another import's two reads stays, and neither says so
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. No user's write is undone. It was what remained of [W151](bug-w151-two-imports-at-once.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. No user's write is undone. It was what remained of [W151](bug-w151-two-imports-at-once.md).
 
 **How it shows.** Found by a tester of that fix, on real processes. A key went from "a" to "b" and back, and two series overlap. The import of the third record reads the key's newest version, and finds "a".
 Its read of the intents is slow, and meanwhile the other series writes "b". Both have exit status 0, and the key keeps "b". That was so in three of three runs, and not if one import ran after the other.

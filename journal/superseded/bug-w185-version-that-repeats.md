@@ -1,6 +1,6 @@
 # W185: a Txn on a version, or on a range of revisions, can replace a value that its caller never read
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is what the fix of [W174](bug-w173-reads-that-show-no-value.md) leaves. A caller is safe if it has its read confirmed. The guard covers a comparison of the mod revision for equality.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Open. It is what the fix of [W174](bug-w173-reads-that-show-no-value.md) leaves. A caller is safe if it has its read confirmed. The guard covers a comparison of the mod revision for equality.
 
 **How it showed.** Named by the developer of that fix, and shown by a tester on real processes. A caller read a key at version 2. Two disks were lost, and a waiver undid that write. Another firm then wrote 5000, which was version 2 again,
 and had it confirmed. The first caller's confirmed Txn on "version = 2" replaced it, through the gateway that had served the read, in 2 runs of 2. With one disk lost and no waiver the Txn failed, as did one on the mod revision.

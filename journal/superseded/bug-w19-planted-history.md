@@ -1,6 +1,6 @@
 # W19: `history` listed versions that another firm had made up
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The command believes an imported history only as far as an import would.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The command believes an imported history only as far as an import would.
 
 **How it showed.** A firm with no right to a key wrote `.imported/history/HASH`. `ledgerwatch history` listed those versions as the key's earlier ones, under the names that the firm had chosen. With `--json` nothing said who had written them.
 

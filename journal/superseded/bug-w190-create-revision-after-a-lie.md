@@ -1,6 +1,6 @@
 # W190: after a lie that hides a fork, a Txn on the create revision replaces a value that its caller never read
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It came with the fix of [H292](bug-h292-a-lie-fails-conditional-writes.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. It came with the fix of [H292](bug-h292-a-lie-fails-conditional-writes.md).
 
 **How it showed.** Found by a tester of that fix, on real processes. A rogue forked. On one branch a key was created and written again, and another gateway read it. The rogue then lied there, and was exposed for that.
 On the branch that was kept, another firm created the key at the same revision, and its value was confirmed. The first caller's confirmed Txn on that create revision replaced it, through the gateway that had served the read, in 2 runs of 2.

@@ -1,6 +1,6 @@
 # W2: a client accepted a shard that had gone back
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client accepts a result only once its log is known to pass through what the client was shown before, or a waiver or a proof says why not.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client accepts a result only once its log is known to pass through what the client was shown before, or a waiver or a proof says why not.
 
 **How it showed.** Found by the review of fc58454. One replica was cut off. The other two went back to old disks, or one did and the other was wiped. The shard served again within seconds, and a gateway read "absent" for a key that it had just written.
 

@@ -1,6 +1,6 @@
 # W29: a stale read could be confirmed
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A move names how far its leaver had come, and clients hold results against that.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A move names how far its leaver had come, and clients hold results against that.
 
 **How it showed.** Seed 6386 of the simulator, at f9012a0. An honest leader was cut off with a client and one process of a rogue. On the other side its seat moved, and writes were confirmed.
 It went on answering reads, which the rogue acknowledged. When the partition healed the fork was proven, and those reads were confirmed, though they missed the confirmed writes.

@@ -1,6 +1,6 @@
 # W2940, H2941, W2942, L2943: a few clocks made the union's time
 
-> **Superseded** by [servers-by-intervals.md](servers-by-intervals.md): servers no longer keep the time.
+> **Superseded** by [servers-by-intervals.md](../servers-by-intervals.md): servers no longer keep the time.
 
 **Found by** an independent, model-run test of [the union's time](the-unions-time.md).
 

@@ -1,6 +1,6 @@
 # W3: backups were taken for current disks
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. Three servers started from copies that `ledgerwatch backup` had made, or one from a copy and one from nothing while the third had been away. The shard served old records, with no amendment.
 

@@ -1,6 +1,6 @@
 # W3003: the union's time steps back when a right clock returns
 
-> **Superseded** by [servers-by-intervals.md](servers-by-intervals.md): servers no longer keep the time.
+> **Superseded** by [servers-by-intervals.md](../servers-by-intervals.md): servers no longer keep the time.
 
 **Found by** an independent, model-run test of [the union's time](the-unions-time.md).
 

@@ -1,6 +1,6 @@
 # W3043 and H3045: several wrong clocks, and no majority
 
-> **Superseded** by [servers-by-intervals.md](servers-by-intervals.md): servers no longer keep the time.
+> **Superseded** by [servers-by-intervals.md](../servers-by-intervals.md): servers no longer keep the time.
 
 **Found by** an independent, model-run test of [the union's time](the-unions-time.md). The causes are from reading.
 

@@ -1,6 +1,6 @@
 # W33: after a waiver that has missed a move, plain reads lack confirmed writes
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed from the moment that a holder knows of the move, and the writes are no longer lost. Open for reads before that, for which no fix is possible.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed from the moment that a holder knows of the move, and the writes are no longer lost. Open for reads before that, for which no fix is possible.
 
 **How it showed.** Found by the outside check of the promises. With real processes, and no rogue. A seat moved while its holder was cut off, and writes were confirmed. The successor went down, both stayers went back to disks from before the move, and the firms signed a waiver.
 When the successor was back the shard confirmed nothing, as [it should](doubts.md). But it went on answering plain reads and histories that lacked those writes, and after `grace` they were lost. A rogue's fork can stand in for one of the two disks.

@@ -1,6 +1,6 @@
 # W3300 and H3301: servers that were back first served with the time of their crash
 
-> **Superseded** by [servers-by-intervals.md](servers-by-intervals.md): servers no longer keep the time.
+> **Superseded** by [servers-by-intervals.md](../servers-by-intervals.md): servers no longer keep the time.
 
 **Found by** an independent, model-run test of [the union's time](the-unions-time.md).
 
@@ -9,7 +9,7 @@ Under rules 3, after 65 s, they refused every write (H3301). If one had crashed 
 
 **Cause.** Only a majority of clocks could raise the time. Those three bore each other out in the one that they had kept.
 
-**What failed.** The first fix made writes wait if two firms' clocks showed an outage, and let three make up for ten minutes. Slow clocks [show none](no-fix-arguments.md), and nor do true ones once the time has run ahead.
+**What failed.** The first fix made writes wait if two firms' clocks showed an outage, and let three make up for ten minutes. Slow clocks [show none](../no-fix-arguments.md), and nor do true ones once the time has run ahead.
 Our wrong guess was that some rule about clocks could tell that a time is late enough.
 
 **Fix.** A server orders writes only while it is *sure* that none has been answered with a later time. No wall clock can make it so. Pings say whether the sender is sure, and the latest time that it may have *used*, which outlasts a restart.
@@ -21,7 +21,7 @@ Our wrong guess was that some rule about clocks could tell that a time is late e
 
 **Why H3301 is necessary.** Three servers restart with the time T on their disks, and their clocks show T + 60 s. Either all were down for 60 s, or for 100 s, in which three others served, and these clocks are 40 s slow.
 They see the same in both, and in the second any write is backdated. Promise 50 allows any clocks, so they must refuse in the first too.
-That [does not cover](no-fix-arguments.md#a-second-review) servers that had no seat.
+That [does not cover](../no-fix-arguments.md#a-second-review) servers that had no seat.
 
 **Cost.**
 

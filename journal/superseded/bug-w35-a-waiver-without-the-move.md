@@ -1,6 +1,6 @@
 # W35: a client knew a waiver, but not the move before it
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. After a waiver, a confirmation names all the rosters that its witness knows.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. After a waiver, a confirmation names all the rosters that its witness knows.
 
 **How it showed.** In a test of what [W29](bug-w29-stale-read-is-confirmed.md) had left, with one rogue and no lost disk. A leader's seat moved while it was cut off, and it gave a stale read with the rogue.
 The firms had not heard of the move, and their waiver seated that leader again. The client got the waiver alone. By its charter nobody had ever left, so it took the honest witness's confirmation.

@@ -1,6 +1,6 @@
 # W3560: new servers took the union's time back
 
-> **Superseded** by [servers-by-intervals.md](servers-by-intervals.md): servers no longer keep the time.
+> **Superseded** by [servers-by-intervals.md](../servers-by-intervals.md): servers no longer keep the time.
 
 **Found by** an independent, model-run test of the fix to [W3300](bug-w3300-first-back-after-an-outage.md).
 

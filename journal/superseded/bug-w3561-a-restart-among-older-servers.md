@@ -1,6 +1,6 @@
 # W3561: a server that restarted among older ones backdated their writes
 
-> **Superseded** by [servers-by-intervals.md](servers-by-intervals.md): servers no longer keep the time. The test is now `TestARestartBesideThreeAbsentFirmsBackdatesNoWrite`.
+> **Superseded** by [servers-by-intervals.md](../servers-by-intervals.md): servers no longer keep the time. The test is now `TestARestartBesideThreeAbsentFirmsBackdatesNoWrite`.
 
 **Found by** an independent, model-run test of the fix to [W3300](bug-w3300-first-back-after-an-outage.md).
 

@@ -1,6 +1,6 @@
 # W36: a cut from a lost stream covers stale reads
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A stayer signs no cut beyond the stream that it has verified itself.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A stayer signs no cut beyond the stream that it has verified itself.
 
 **How it showed.** In a test of what [W29](bug-w29-stale-read-is-confirmed.md) had left. The leader opened streams 2 to 4, which only the rogue saw. Its disk went back, and it joined and served in another stream 2.
 It was then cut off, and its seat moved. The rogue offered its signature from stream 4 as the cut, and the honest stayer signed that. So all of stream 2 was within the cut, and a read that missed a confirmed write was confirmed.

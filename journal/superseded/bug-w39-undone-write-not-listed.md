@@ -1,6 +1,6 @@
 # W39: a write that a fork undid was missing from the list
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Three ways to miss one are mended.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Three ways to miss one are mended.
 
 **How it showed.** Once, in the check from outside: `/v1/discarded` lacked a put that had taken 1.9 s, and was answered just as its follower was paused. The run's record was lost, and six more runs did not repeat it.
 So the causes below were found by reading. The first fits those times best, but which it was is not known.

@@ -1,6 +1,6 @@
 # W4: a copy from a planned stop served stale reads
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **How it showed.** Found by the review of fc58454. A server went back to a copy of its disk that was taken while it was stopped. It joined on one grant, from a rogue or from a server that a waiver had replaced, and the two served stale reads with no proof.
 

@@ -1,6 +1,6 @@
 # W40: a rogue's stream alone vouched for a shard that had gone back
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. Only two streams vouch, or the same leader's at a later position.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. Only two streams vouch, or the same leader's at a later position.
 
 **How it showed.** A write was acknowledged by a rogue and an honest replica, while the third was cut off. The honest one's disk went back. The client that had made the write then read the old value, and no proof existed. There were two ways:
 

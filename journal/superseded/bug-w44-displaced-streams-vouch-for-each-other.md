@@ -1,6 +1,6 @@
 # W44: two displaced streams vouched for each other
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A message counts for the rest of a displaced stream only if its sender's own stream was not displaced.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A message counts for the rest of a displaced stream only if its sender's own stream was not displaced.
 
 **How it showed.** In an attack on [H103](bug-h103-streams-that-a-witness-missed.md), though the rule is from [H22](bug-h22-true-receipts-given-up.md). Two firms restarted their servers, and kept the old processes running.
 The new ones had a write confirmed. The old ones then gave a read that missed it, and the honest replica confirmed that read. Nobody was proven guilty.
@@ -14,4 +14,4 @@ The two ended a segment after each message, and so showed the round, then its ac
 
 **Cost.** The second of those facts is kept only in memory. So true reads of a displaced stream are given up if the other replica has lost its disk too, and the witness has since restarted.
 
-**Attacked since.** The witness lost power before the stale read, after it was shown the old streams, or both. The read was given up each time. Two firms can still have a stale read confirmed if one of them forks and the other confirms falsely, as [the threat model](../docs/threat-model.md#every-limit) now says. Those tests are not kept.
+**Attacked since.** The witness lost power before the stale read, after it was shown the old streams, or both. The read was given up each time. Two firms can still have a stale read confirmed if one of them forks and the other confirms falsely, as [the threat model](../../docs/threat-model.md#every-limit) now says. Those tests are not kept.

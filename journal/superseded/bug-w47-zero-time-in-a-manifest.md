@@ -1,6 +1,6 @@
 # W47: one manifest had a restore name too late a time
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A restore names the earliest time of all the copies that it needs.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A restore names the earliest time of all the copies that it needs.
 
 **How it showed.** In an attack on [L8](bug-l8-one-firms-manifest.md). One shard's copies were from one o'clock, and the others' from nine. A firm dated its manifest at the zero time, and the firms were asked to sign that all before nine was kept.
 

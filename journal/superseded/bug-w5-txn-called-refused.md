@@ -1,6 +1,6 @@
 # W5: a Txn was called refused, though its write had applied
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A Txn that has sent a write is never said to have had no effect.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A Txn that has sent a write is never said to have had no effect.
 
 **How it showed.** Found by the review of fc58454. A leader forked. A Txn's write conflicted on one branch, and applied on the one that survived. The leader ignored the read that followed the conflict, and the caller was told "refused, with no effect; it is safe to send again".
 

@@ -1,6 +1,6 @@
 # W51: a read that was on no stream could be looked up
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client has only those reads looked up that the witness has compared with its stream.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client has only those reads looked up that the witness has compared with its stream.
 
 **How it showed.** In an attack on [H103](bug-h103-streams-that-a-witness-missed.md), played against a client with scripted witnesses. The older verdict on replies before a snapshot had the same fault.
 

@@ -1,6 +1,6 @@
 # W54: an import that was run again undid what others had written
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: An import looks at a key's own history before each write, and writes a record once. The intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the last row of the table, and `--overwrite` counts for one export.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: An import looks at a key's own history before each write, and writes a record once. The intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the last row of the table, and `--overwrite` counts for one export.
 
 **How it showed.** In a random test of imports. A user deleted or changed a key that an import had just written. The key came back, or was overwritten, if that import was interrupted and resumed,
 if it sent a write again whose answer was lost, or if its series was repeated after a waiver or without its bookmark. Each run reported success.

@@ -1,6 +1,6 @@
 # W55: an import could repeat a write that left no trace
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed, but no longer in this way: the intents of [W137](bug-w137-imports-through-two-clients.md) have replaced the rule below. Its tests remain.
 
 **How it showed.** An import of changes deletes a key, and is interrupted before it stores that key's history. A user puts back the very value that the key had. Then a waiver voids the bookmark, or somebody deletes it, and the series is imported again.
 If an earlier export had that value in two versions, the key is deleted a second time, and nothing says so. A put can be repeated in the same way.

@@ -1,6 +1,6 @@
 # W56: whoever may write a key's imported history could list false revisions there
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Two firms of the old union sign for each version in an imported history. This is what [A50](bug-a50-invented-versions-merged.md) had left.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Two firms of the old union sign for each version in an imported history. This is what [A50](bug-a50-invented-versions-merged.md) had left.
 
 **How it showed.** After an import, a firm that may write a key replaces its imported history. It lists writes that were truly signed, under revisions that it has made up, and among them one that never applied.
 The verifier accepts that record, and `ledgerwatch history` lists it, under that firm's name as its writer.

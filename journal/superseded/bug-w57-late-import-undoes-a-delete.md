@@ -1,6 +1,6 @@
 # W57: an import's late put brought back a deleted key
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: An import creates a key on a condition that cannot come true twice.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: An import creates a key on a condition that cannot come true twice.
 
 **How it showed.** In an attack on [W54](bug-w54-import-writes-a-record-twice.md). An import's put was held up, and that import ended. Another gateway's import wrote the key, and a user deleted it. The first put then arrived, and the key was back.
 

@@ -1,6 +1,6 @@
 # W6: `missing` said that nothing was lost if clocks differed
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: It looks at every kept receipt.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: It looks at every kept receipt.
 
 **How it showed.** Found by the review of fc58454. After a restore, a gateway whose clock was three hours behind checked no write, and exited with 0.
 

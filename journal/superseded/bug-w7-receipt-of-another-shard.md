@@ -1,6 +1,6 @@
 # W7: a receipt from firms that never held the key
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A reply counts only if it is signed for its key's own shard.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A reply counts only if it is signed for its key's own shard.
 
 **How it showed.** Found by the review of fc58454. Any two firms that shared some shard could sign a receipt for any key of the union, and both verifiers called it genuine. A live client was safe, as it matches replies to its own calls.
 

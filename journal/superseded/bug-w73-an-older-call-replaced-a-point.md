@@ -1,6 +1,6 @@
 # W73: an older call's result made a client forget a lost write
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A result that becomes the highest must be later in its leader's stream than the one that it replaces.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A result that becomes the highest must be later in its leader's stream than the one that it replaces.
 
 **How it showed.** In an attack on [W40](bug-w40-one-stream-vouched-for-a-shard.md). A rogue leader signed a write far ahead in its stream, and kept back a call that had begun before it.
 Its follower's disk went back, and others' writes lifted the revision above the write's. The rogue then answered the old call, from an earlier position. The client read the old value ever after, and no proof existed.

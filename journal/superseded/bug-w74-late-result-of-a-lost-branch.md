@@ -1,6 +1,6 @@
 # W74: a client accepted a late result that the shard had lost
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A result that a newer one has overtaken counts only from that one's streams.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A result that a newer one has overtaken counts only from that one's streams.
 
 **How it showed.** In an attack on [W40](bug-w40-one-stream-vouched-for-a-shard.md), with no rogue and with one. The reply to a write was held up, and the disks that had the write went back.
 The client saw the shard get further, and then got the reply. It told its caller that the write had taken effect, read "absent" for the key, and never refused the shard.

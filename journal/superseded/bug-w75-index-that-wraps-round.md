@@ -1,6 +1,6 @@
 # W75: a lookup confirmed "absent" for a key that existed
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A witness looks up no reply whose index is beyond its point.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A witness looks up no reply whose index is beyond its point.
 
 **How it showed.** In an attack on [H102](bug-h102-reads-of-a-lost-stream.md). Two firms signed that a key was absent as of index 2⁶⁴ − 1, and the leader lost its log. The honest witness confirmed that.
 

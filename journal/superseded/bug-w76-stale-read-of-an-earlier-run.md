@@ -1,6 +1,6 @@
 # W76: a stale read was confirmed after its client had restarted
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A receipt keeps its signers on the client's disk.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A receipt keeps its signers on the client's disk.
 
 **How it showed.** In an attack on the rule of [W29](bug-w29-stale-read-is-confirmed.md), with one rogue. A leader that had lost its seat gave a stale read, and the client restarted.
 The next run gave up nothing, so its `Confirm`, which [speaks for earlier runs too](bug-l16-confirm-forgets.md), would have passed.

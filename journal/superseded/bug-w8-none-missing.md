@@ -1,6 +1,6 @@
 # W8: "none missing", of a file that anybody can cut
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The verifier says of an imported history only that each write is signed by its writer.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The verifier says of an imported history only that each write is signed by its writer.
 
 **How it showed.** Found by the review of fc58454. With one of three writes cut out of an imported history, and the link mended, the verifier still said "with none missing between them".
 

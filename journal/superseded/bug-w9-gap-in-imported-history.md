@@ -1,6 +1,6 @@
 # W9: a gap in a busy key's imported history
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Where a full history is cut no longer depends on the size of the version that stands there.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Where a full history is cut no longer depends on the size of the version that stands there.
 
 **How it showed.** Found by the review of fc58454. A key had over 1 MiB of versions, in two of an import's batches. The stored history did not verify.
 

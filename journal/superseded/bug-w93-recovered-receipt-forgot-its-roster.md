@@ -1,6 +1,6 @@
 # W93: after a client's restart, an old move let two firms have a stale read confirmed
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A receipt keeps its roster's number on the client's disk.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Fixed. A receipt keeps its roster's number on the client's disk.
 
 **How it showed.** Suspected by a tester of the client. Shown by a tester of [W76](bug-w76-stale-read-of-an-earlier-run.md), with a scripted test, and not on real processes.
 A shard had once had a move. Two firms then signed a stale read beyond the end of the log, and the leader lost that log. The client restarted, and the honest witness's lookup confirmed the read.

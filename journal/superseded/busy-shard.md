@@ -1,6 +1,6 @@
 # One busy shard, and a follower that must rejoin it
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **Problem.** One shard is to carry 30,000 operations a second on uniform keys, with 15 ms between firms. None may be refused, and a follower that was away must rejoin.
 

@@ -1,6 +1,6 @@
 # Catching up, when the replica waits for its witness
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [coming-back.md](coming-back.md): a witness that has been away now skips first, and replays the gap later from the feed. The first three steps of "What it does now" stand for one that has missed little.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [coming-back.md](coming-back.md): a witness that has been away now skips first, and replays the gap later from the feed. The first three steps of "What it does now" stand for one that has missed little.
 
 ## The problem
 

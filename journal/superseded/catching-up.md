@@ -1,11 +1,11 @@
 # Catching up on a busy machine
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [catching-up-again.md](catching-up-again.md) and [coming-back.md](coming-back.md): stamps, slow beats and challenges as the way to catch up have gone. Asking for the feed again stands.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [catching-up-again.md](catching-up-again.md) and [coming-back.md](coming-back.md): stamps, slow beats and challenges as the way to catch up have gone. Asking for the feed again stands.
 
 ## The problem
 
 Whatever stops an audit, the remedy is the full form ([one-remedy.md](one-remedy.md)). We had only timed that on machines with room to
-spare. The check from outside ([blackbox.md](blackbox.md)) runs three servers and a gateway on each of eight two-core machines, at about 80% of
+spare. The check from outside ([blackbox.md](../blackbox.md)) runs three servers and a gateway on each of eight two-core machines, at about 80% of
 their processors, and allows 5 to 30 s after each of 18 faults. The union was not well again after 14 of them. Shards waited for leaders, honest
 servers were suspected for answering slowly, and each fault began before the last was over. No promise of safety was broken.
 
@@ -19,11 +19,11 @@ The check's rate, timetable and allowances stayed as they were. One run each.
 | Commit | Change | Faults not recovered from in time |
 |---|---|---|
 | cbaf430 | | 14 of 18 |
-| dee0636 | A full form's signatures are checked in batches, and more good ones are remembered ([beats.md](beats.md)) | 12 |
+| dee0636 | A full form's signatures are checked in batches, and more good ones are remembered ([beats.md](../beats.md)) | 12 |
 | d8448d7 | Batches of 512 and not 64; two places for each remembered signature; beats of 7 ms and not 6; and **slow beats while starving** (8b65487) | 3 |
 | fe61dd6 | None meant to affect this; other virtual machines | **11** |
 
-So one run says little, and the gain is not shown to last ([blackbox.md](blackbox.md#what-it-found)).
+So one run says little, and the gain is not shown to last ([blackbox.md](../blackbox.md#what-it-found)).
 The third row's changes were not run apart, but by arithmetic the first three save only a few tenths. At this load about one request comes in a beat, so
 serving costs by the beat and hardly by the request. Beats of 30 ms give most of that back to the catching up, and cost nothing that callers had: their
 p99 during a recovery was 200 ms already.

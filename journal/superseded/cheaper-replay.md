@@ -1,6 +1,6 @@
 # What a replay costs, and what came off it
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **Problem.** The second design cost a fifth more processor time than the first ([verify-then-act.md](verify-then-act.md#what-it-costs)), and one machine
 is to carry 150,000 operations a second. A profile at 03a5866 put 44% in the witness, of which only 18 points were the reference itself. A server allocated 23 KB for each operation.

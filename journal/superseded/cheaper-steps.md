@@ -1,6 +1,6 @@
 # Making a step cheaper
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The figures are of the first design.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The figures are of the first design.
 
 **Problem.** An operation of the peak mix is 2.7 steps of the reference, and each is replayed twice. In a loaded union a step took 6 to
 9 µs, and in a loop 2. The profile was flat, and its hottest lines were loads from memory, which on these machines take 200 to 370 ns when they miss.

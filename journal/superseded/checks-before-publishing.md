@@ -1,6 +1,6 @@
 # Checks before an amendment is published
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Late waivers, and evictions of a needed copy, are refused by whoever signs or publishes.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Late waivers, and evictions of a needed copy, are refused by whoever signs or publishes.
 
 Three kinds of amendment can do harm that only the running servers can tell of: a switch of rules, a waiver or restore, and an eviction.
 Whether an amendment is *valid* cannot depend on any of that, since members learn of moves at different times and must all agree. So the checks are made by

@@ -1,6 +1,6 @@
 # What the Go client costs
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [batch-interval.md](batch-interval.md) and [gateway-pipeline.md](gateway-pipeline.md): the fixed 3 ms, the kernel's timer and writing receipts ahead of their sync have gone.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [batch-interval.md](../batch-interval.md) and [gateway-pipeline.md](../gateway-pipeline.md): the fixed 3 ms, the kernel's timer and writing receipts ahead of their sync have gone.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Where the log's bytes went, and writing each digest once
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 ## The problem
 
@@ -42,7 +42,7 @@ from memory, and older ones are charged to their firm's allowance for each piece
 
 ## The result
 
-[overwriting-the-log.md](overwriting-the-log.md#in-a-union) has the run at full size. With the seals already shared, the log went from 3,116 to 2,267 bytes an
+[overwriting-the-log.md](../overwriting-the-log.md#in-a-union) has the run at full size. With the seals already shared, the log went from 3,116 to 2,267 bytes an
 operation. That is what an hour's retention takes. Without the versions it is about a fifth above all that the first design wrote.
 
 **It is not what the device sees.** A sync writes whole blocks, and batches have become smaller on purpose. With one of 3 KB the rest of the block counts for more than all of the above.

@@ -1,6 +1,6 @@
 # Who would know of a move
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: One rule in place of the first fix of [L27](bug-l27-a-forgotten-move.md), which left [L41](bug-l41-new-arbiter-ends-a-doubt.md), [L42](bug-l42-waiver-ends-a-doubt.md), [L46](bug-l46-waiver-leaves-out-the-signer.md) and [L47](bug-l47-former-arbiter-forgets.md).
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: One rule in place of the first fix of [L27](bug-l27-a-forgotten-move.md), which left [L41](bug-l41-new-arbiter-ends-a-doubt.md), [L42](bug-l42-waiver-ends-a-doubt.md), [L46](bug-l46-waiver-leaves-out-the-signer.md) and [L47](bug-l47-former-arbiter-forgets.md).
 
 A is a rogue, and forks across a partition. On the near side A and B replace C by D, the arbiter X approves, and writes are confirmed. On the far side C knows nothing of that.
 The far side must confirm nothing, and make no rival move. B prevents both, since it is needed for a confirmation, and B and X each sign only one move. That fails if B or X forgets, or if a waiver does without B.

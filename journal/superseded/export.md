@@ -1,6 +1,6 @@
 # Reading a whole shard while it changes
 
-> **Superseded** by [range-claims.md](range-claims.md): pages are signed ranges of keys, and imports have no intents.
+> **Superseded** by [range-claims.md](../range-claims.md): pages are signed ranges of keys, and imports have no intents.
 
 **The problem.** Records could be neither listed nor moved out. With versions (`replica/version.go`), a record leads to its key, and two firms sign for a shard's root and newest version in an ordinary read. What is hard is time. A shard of the
 intended size has 2 GB, so a walk takes a minute or more, and a value is deleted ten seconds after it is replaced. A root lasts for `retention`, which an interrupted export can outlast.

@@ -1,6 +1,6 @@
 # A planned stop needs one grant
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The model has since gained the farewell.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The model has since gained the farewell.
 
 ## The problem
 

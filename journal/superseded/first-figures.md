@@ -2,7 +2,7 @@
 
 > **Superseded** by [verify-then-act.md](verify-then-act.md): these are runs of the first design, up to f721e62.
 
-[performance.md](../docs/performance.md) has the present figures, and says what the letters stand for. These runs lasted 10 s, on a 32-core AMD EPYC virtual machine and 100,000 fresh keys.
+[performance.md](../../docs/performance.md) has the present figures, and says what the letters stand for. These runs lasted 10 s, on a 32-core AMD EPYC virtual machine and 100,000 fresh keys.
 `bench` is `ledgerwatch-lab bench`, and `PEAK` is `--servers 24 --shards 2000`.
 
 ## A: one machine
@@ -24,7 +24,7 @@
 
 **The highest rate with p99 under 50 ms in all three runs is 80,000 a second**, 42% of the target. The worst tails from 90,000 to 160,000, and the
 baseline's, came while the host withheld processors; the worst at 190,000 did not. The audit lag stayed under 3 s. Against the baseline, CPU is
-halved at 40,000 a second and a third less at 80,000. Beyond its capacity the union refuses work and keeps serving ([overload.md](overload.md)).
+halved at 40,000 a second and a third less at 80,000. Beyond its capacity the union refuses work and keeps serving ([overload.md](../overload.md)).
 
 **Ten minutes** were run at 100,000 a second and not at the peak, with `--retention 35s` so as to fit the disk, and beats of 6 ms. At ce82845, once, the p99 was
 **77 ms**, the cost 200 µs and the audit lag at most 2.5 s, and nothing failed. Before shards took turns at their checkpoints it was 260 ms.
@@ -33,7 +33,7 @@ With an hour's retention, 100 s gave 47 ms and 165 µs ([ten-minutes.md](ten-min
 !Latency against load (`docs/figures/latency.svg`)
 !Cost against load (`docs/figures/cost.svg`)
 
-**The bottleneck** is waiting, and then processors. A request passes three [beats](beats.md) of 7 ms, so the median is 24 ms even at 40,000 a second.
+**The bottleneck** is waiting, and then processors. A request passes three [beats](../beats.md) of 7 ms, so the median is 24 ms even at 40,000 a second.
 In each it waits for a sync, and for a processor among 25 busy processes: servers and load use about 16 cores at 80,000 a second and 26 at the peak.
 A profile of a server under heavy load, in which the rows overlap ([cheaper-steps.md](cheaper-steps.md)):
 
@@ -62,7 +62,7 @@ A with `--accountability=off`, at d8448d7 on the same machine. Each of three ser
 | 340,000 | 338,872 | 47, 50.1 | 35, 40 |
 
 It keeps 50 ms in all three runs at 240,000 a second, so A's 80,000 is **33%, a miss**. At equal rates accountability costs two and a half to three times the CPU.
-The bottleneck is A's: replay, hashes and signatures lengthen each beat and crowd the machine. [comparisons.md](comparisons.md) says how that build flatters us.
+The bottleneck is A's: replay, hashes and signatures lengthen each beat and crowd the machine. [comparisons.md](../comparisons.md) says how that build flatters us.
 
 ## D: audit traffic
 

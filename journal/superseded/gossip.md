@@ -1,6 +1,6 @@
 # Gossip and suspicion in a large union
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The figures are of the first design.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The figures are of the first design.
 
 ## The problem
 

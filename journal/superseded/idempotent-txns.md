@@ -1,6 +1,6 @@
 # Idempotency keys for Txns that read first
 
-> **Superseded** by [coordinator.md](coordinator.md): shards now run transactions, and only a comparison of a value still reads first.
+> **Superseded** by [coordinator.md](../coordinator.md): shards now run transactions, and only a comparison of a value still reads first.
 
 **The problem.** Behind nginx's default retries one `PUT` made two versions when a gateway died, and a create that had applied got 412, "nothing was changed". A shard now remembers the first outcome of a write under its idempotency key.
 That is enough for a request that is one write. But the gateway judges most of etcd's comparisons itself: it reads the key, and writes on the condition that the revision is unchanged, as often as it takes. A repeat reads another record.

@@ -1,8 +1,8 @@
 # The threat model's limits, reviewed
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A limit that breaks one of the four promises, and can be mended, is a bug.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A limit that breaks one of the four promises, and can be mended, is a bug.
 
-At fc58454 [the threat model](../docs/threat-model.md#every-limit) had 56 limits. Many had been written down after a failing run, in place of a mend. We went through them again, numbered in their order of then.
+At fc58454 [the threat model](../../docs/threat-model.md#every-limit) had 56 limits. Many had been written down after a failing run, in place of a mend. We went through them again, numbered in their order of then.
 A mended one has its tests in the account that is linked. The other verdicts are from reading. Harm that a rogue does by a fork counts against P3, and not P1 or P2: the design proves such a rogue, and does not mask it.
 
 ## Mended
@@ -27,7 +27,7 @@ What each mend leaves is still in the threat model.
 
 ## Bugs with accounts of their own
 
-Each account says how far it is mended, and [the known issues](../README.md#known-issues) list what is open.
+Each account says how far it is mended, and [the known issues](../../README.md#known-issues) list what is open.
 
 | Limit | Bug |
 |---|---|

@@ -116,7 +116,7 @@ bar is a logged prompt and the refusal is the reference's. The same bar keeps su
 
 ## What agreement does and does not cover
 
-The check from outside ([blackbox.md](blackbox.md)) restored a server from a backup older than `retention`, let it serve while one witness was away, and
+The check from outside ([blackbox.md](../blackbox.md)) restored a server from a backup older than `retention`, let it serve while one witness was away, and
 crashed everything. That witness then never confirmed the short incarnation's receipts. Only agreement could found that stream, and agreement compares
 two replicas as they are now; this one had ended. Its successor did agree, and the two are one audited chain. So an ancestor's replies now count as they would
 have if its server had not restarted (`TestReceiptsOfAShortIncarnationFromAnOldBackupAreConfirmed`).

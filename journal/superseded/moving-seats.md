@@ -1,6 +1,6 @@
 # Moving seats without a master
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [third-signature.md](third-signature.md) and [verify-then-act.md](verify-then-act.md): a move now takes a third signature, a successor fetches only the records before it is seated, and two replicas no longer make a third rebuild.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [third-signature.md](third-signature.md) and [verify-then-act.md](verify-then-act.md): a move now takes a third signature, a successor fetches only the records before it is seated, and two replicas no longer make a third rebuild.
 
 **Problem.** An exposed or dead server's shards ran on two replicas for ever, and after one restart on none. The
 simulator counted those runs under "shard waits". Seats had to move by themselves, and yet an auditor with only the

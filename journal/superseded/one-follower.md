@@ -1,6 +1,6 @@
 # Asking one follower, and other ways to replay less
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The figures are of the first design. The follower now signs the result.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The figures are of the first design. The follower now signs the result.
 
 **Problem.** A read cost five steps of the reference: the request, two rounds and two acknowledgements. Each is run by
 its server and replayed by two witnesses. Replay and the servers' own steps were 40% of the profile.

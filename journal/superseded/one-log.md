@@ -1,8 +1,8 @@
 # One log: Pebble's
 
-> **Superseded** by [own-log.md](own-log.md): it wrote each byte too many times.
+> **Superseded** by [own-log.md](../own-log.md): it wrote each byte too many times.
 
-This was the design until b2f3e9d. [own-log.md](own-log.md) says why it lost.
+This was the design until b2f3e9d. [own-log.md](../own-log.md) says why it lost.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # An oracle without excuses, and a rogue without a script
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [receipts-after-moves.md](receipts-after-moves.md) and [third-signature.md](third-signature.md): two faults that this leaves open are mended there: `Confirm` after a snapshot, and rival moves when an arbiter is replaced. The oracle and the rogue stand.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [receipts-after-moves.md](receipts-after-moves.md) and [third-signature.md](third-signature.md): two faults that this leaves open are mended there: `Confirm` after a snapshot, and rival moves when an arbiter is replaced. The oracle and the rogue stand.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Confirming a receipt after seats have moved
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 ## The problem
 

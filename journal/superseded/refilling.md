@@ -1,6 +1,6 @@
 # Refilling a server of 10 GB
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 ## The problem
 
@@ -17,7 +17,7 @@ performance.md has the commands. It went wrong in four ways, one behind the othe
 | The same | The rate fell to 15 MB/s as the refill went on | A replica without records finds clients' receipts but cannot confirm them. They were reported again every round, and then handed over, ever more of them. That took half of the serving goroutine. | It answers `Later` until it has the records (e57e2b4). The other witness compares the receipts meanwhile. |
 | With those | Six shards stood still for up to two minutes | A witness without records fetched one segment every two seconds, and with a retention of 10 s a segment is hardly longer. It stayed so far behind that each new offer had expired before it was verified, and the old offer's root was dropped. | Nothing of ours. Catching up had meanwhile been changed to aim at the newest message. We did not see it again, with a retention of 60 s or of an hour, nor in a small union with 10 s. |
 
-The third is what kept a server from ever becoming whole after [eighty minutes](eighty-minutes.md): at 03a5866 it had 12 shards of 24 after seven minutes, and was suspected.
+The third is what kept a server from ever becoming whole after [eighty minutes](../eighty-minutes.md): at 03a5866 it had 12 shards of 24 after seven minutes, and was suspected.
 
 We had expected memory to be the trouble. With `--memory-mib 1024` it never passed 843 MiB in any of these runs.
 

@@ -1,6 +1,6 @@
 # Tests that the second design replaced
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 A fault test may be replaced only by one as strict. The replacements were checked by someone who did not write them,
 against the first design at f721e62:
@@ -78,7 +78,7 @@ Claims 1 to 4 are judged as before. The demand that seats move within a minute g
 
 ## After waivers came to end earlier writes
 
-A write that was numbered before a waiver is now refused ([at-most-once.md](at-most-once.md)), and versions outlive the logs. Two tests had assumed otherwise.
+A write that was numbered before a waiver is now refused ([at-most-once.md](../at-most-once.md)), and versions outlive the logs. Two tests had assumed otherwise.
 
 | Test | What it did | What it does now |
 |---|---|---|
@@ -114,7 +114,7 @@ that the shard serve and confirm again. The rest of each attack then does not ru
 
 ## Kept receipts
 
-`TestReceiptsAreFoundAcrossDaysUntilTheyExpire` let one receipt with a late time expire the others, which was [L10](bug-l10-receipts-and-the-clock.md). It now lets the same days pass in service, and demands the same lists.
+`TestReceiptsAreFoundAcrossDaysUntilTheyExpire` let one receipt with a late time expire the others, which was [L10](../bugs/bug-l10-receipts-and-the-clock.md). It now lets the same days pass in service, and demands the same lists.
 
 ## A shard that has gone back
 
@@ -236,7 +236,7 @@ The simulator judges such a log when it is dropped, and no longer at the opening
 ## The pace of waiting reads
 
 Since a6223a6 `TestWaitingReadsHoldOnlySoManyValues` sends each of its 520 reads only when the leader has answered another call, and its gateway and connection wait for four minutes.
-Someone who did not write that has checked it, at f9012a0. **It is as strict.** The number of reads, their size and the answer that it demands are the same. It passed in 9 s. With [C7](bug-c7-one-connection-fills-memory.md)'s bound on
+Someone who did not write that has checked it, at f9012a0. **It is as strict.** The number of reads, their size and the answer that it demands are the same. It passed in 9 s. With [C7](../bugs/bug-c7-one-connection-fills-memory.md)'s bound on
 reads taken out, it failed on that demand after 242 s, when the first read's time was up. Two other tests share the longer deadline of the connection, which is no part of what they demand.
 
 ## An import and a fork
@@ -996,7 +996,7 @@ The original failure was not repeated with real processes. The second scenario r
 
 ## The third design's checker
 
-This section is current. [The port](one-checker.md) was judged by somebody who wrote neither it nor the store, against both earlier checkers.
+This section is current. [The port](../one-checker.md) was judged by somebody who wrote neither it nor the store, against both earlier checkers.
 Of the 57 promises, all have a verdict but 18, 50 and 51, and 28 and 49, which have lost their meaning. **It was not as strict,** in these ways, all now mended:
 
 | Check | What was weak | Now |
@@ -1009,7 +1009,7 @@ Of the 57 promises, all have a verdict but 18, 50 and 51, and 28 and 49, which h
 | Dropped scenarios | Two liars at once, two flooders, lies beside a move, a drain, a cut or a crash, `audit` and `trace` | Back. The second liar is `mutate`, as `bad-checkpoint` now needs the lead |
 
 **`false-full` beside a wipe.** The split is sound. Row 21 is about one rogue, it takes two members with their disks to close an epoch, and the threat model lists this stall.
-But the new half ended with the rogue giving up, so nothing showed that the firms have a way out. `renege-and-wipe` demands one, with no loss, and found [H660](bug-h660-no-recover-beside-a-rogue.md).
+But the new half ended with the rogue giving up, so nothing showed that the firms have a way out. `renege-and-wipe` demands one, with no loss, and found [H660](../bugs/bug-h660-no-recover-beside-a-rogue.md).
 `false-full-and-wipe` itself reaches the stall only by chance: a trial of the same faults did not.
 
 **`twin-with-lazy-witness`.** The script was wrong: in the failed run only the accomplice's log has the proof, and what no honest node sees cannot be proven. The old `twin` showed its second seal to a client.
@@ -1095,7 +1095,7 @@ This section is current. It is by somebody who made none of them.
 | Prometheus | Due, and as strict. It has fewer scrapes in which to find each figure |
 | `TestLongMigrate` | Due, and as strict. There are still 1,100 versions, and their order is compared with the old release's own |
 | `blackbox`, promise 26 | Due, and as strict but for a put of the value that the key already has |
-| The simulator's firms and an absent server | Due: no product can seat a server that is off. But they now give up that server's disk where `status` would wait for it. They never used the product's advice, and [that hid bugs](bug-l1002-l1004-advice-that-loses-writes.md) |
+| The simulator's firms and an absent server | Due: no product can seat a server that is off. But they now give up that server's disk where `status` would wait for it. They never used the product's advice, and [that hid bugs](../bugs/bug-l1002-l1004-advice-that-loses-writes.md) |
 | Their discarding | Due. They still discard only a copy that the product calls frozen, and that the oracle finds off the ledger |
 | `checkClock` | Due, but it left nothing to show that a direct get is true at its revision, beside a write that is under way. `checkRevisions` now demands that of every get, in the simulator too. The fixture of `TestCheck` gave such a get the write's own revision, and now gives a true one |
 | Ordered gets in package session | Due, but the usual get lost its tests of time-outs and of closing. `TestDirectReadsThatNobodyAnswersEndOnceAndInTime` has them again |
@@ -1141,10 +1141,10 @@ It then kept a second member away, and demanded service, which is not promised (
 Both changes are [judged below](#the-changes-since-cc6e866f).
 
 `blackbox -only lying-supplier` wiped a member while the rogue was already lying, and demanded service. If only the rogue had the last entry, it was one of just two closers, and to spoil that entry is to refuse to close.
-That is [a limit of the design](two-whole-checks.md#lying-supplier). The scenario now has the wiped member replaced first, and makes all the same demands while it fills from the liar.
+That is [a limit of the design](../two-whole-checks.md#lying-supplier). The scenario now has the wiped member replaced first, and makes all the same demands while it fills from the liar.
 `lying-supplier-and-wipe` keeps the old order. It demands right answers throughout, and service once the lies end.
 
-`TestCopyAgainstModel` predicts exactly where a copy truncates. It was given [the new rule](bug-a1241-a1242-false-admissions-of-loss.md) that a checkpoint is passed over while entries that were set aside bypass it, and is as exact as before.
+`TestCopyAgainstModel` predicts exactly where a copy truncates. It was given [the new rule](../bugs/bug-a1241-a1242-false-admissions-of-loss.md) that a checkpoint is passed over while entries that were set aside bypass it, and is as exact as before.
 
 ## The changes since cc6e866f
 
@@ -1216,7 +1216,7 @@ The 60 µs are more than was needed: the limit for these rows rose by some 20 ns
 
 ## Row 11's tenth, moved to `truncation`
 
-A new demand, of at most a tenth of growth, failed in `steady` on too few cores and [moved to a scenario of its own](promises-without-a-row.md). That was judged apart from its author: **the whole is stricter than at 05762c7a, and nothing was lost.**
+A new demand, of at most a tenth of growth, failed in `steady` on too few cores and [moved to a scenario of its own](../promises-without-a-row.md). That was judged apart from its author: **the whole is stricter than at 05762c7a, and nothing was lost.**
 The script, union, load and limit of `steady` are as they were there. It allowed a half then too, though the row said "flat". The tenth is demanded only at 200 calls a second, so nothing shows that it holds at 3,000.
 
 ## A cut beside a lost disk
@@ -1232,19 +1232,19 @@ The cut ends only if its server sits beside a lost member a second after the sto
 `TestVerdicts` demanded that a put's receipt under rules 1 shows which value was put. A2070 proved that it does not. The same words are now demanded of a receipt under rules 4, and the old receipt must say less.
 ## One more item under rules 4
 
-`TestIdempotencyKeysLastTheirTimeAndThenLeaveNothing` counts the items that are left in the state. Rules 4 add [the horizon](what-has-expired.md), so under those it demands exactly one more.
+`TestIdempotencyKeysLastTheirTimeAndThenLeaveNothing` counts the items that are left in the state. Rules 4 add [the horizon](../what-has-expired.md), so under those it demands exactly one more.
 
 ## One disk that made a shard whole
 
-`TestAnyOneDiskGivesASuccessorEveryWriteAfterAPowerCut` and `TestASuccessorThatMayLackAnEpochIsNotCalledWhole` demanded that one member's disk ends the warning of `charter succeed`. That is [L2025](bug-l2025-one-stale-disk.md): such a disk looks the same if the shard went on without it.
+`TestAnyOneDiskGivesASuccessorEveryWriteAfterAPowerCut` and `TestASuccessorThatMayLackAnEpochIsNotCalledWhole` demanded that one member's disk ends the warning of `charter succeed`. That is [L2025](../bugs/bug-l2025-one-stale-disk.md): such a disk looks the same if the shard went on without it.
 The first still demands every write of any one disk, and now demands no warning of any two. The second demands the warning until two members of the newest epoch have shown their disks, and none after that.
 
 ## Memos under rules 4
 
 Both tests demand what they did under rules 1 to 3.
 
-- `TestIdempotencyKeysLastTheirTimeAndThenLeaveNothing` leapt a day, which under rules 4 [ages no memo](bug-l2008-slow-clock-after-an-outage.md). There it now goes in steps of 30 s, to ten minutes more.
-- `TestARepeatIsNotDeniedForTheKeyThatItHasCreated` demanded a denial for a repeat by a client with no right. That is [W2011](bug-w2011-rights-before-the-memo.md). Under rules 4 it demands the first outcome, and still a denial for another idempotency key.
+- `TestIdempotencyKeysLastTheirTimeAndThenLeaveNothing` leapt a day, which under rules 4 [ages no memo](../bugs/bug-l2008-slow-clock-after-an-outage.md). There it now goes in steps of 30 s, to ten minutes more.
+- `TestARepeatIsNotDeniedForTheKeyThatItHasCreated` demanded a denial for a repeat by a client with no right. That is [W2011](../bugs/bug-w2011-rights-before-the-memo.md). Under rules 4 it demands the first outcome, and still a denial for another idempotency key.
 
 ## Four tests that demanded harm
 
@@ -1254,7 +1254,7 @@ Each still demands no harm when any one part is left out. The case with every pa
 ## A disk with neither vouches nor the base
 
 `TestASecondSuccessorKeepsWhatTheFirstWasGiven` took for granted that the first two seats hold the first successor's base, and asked nothing of the third once its vouches were removed. In seed 6 the second seat lacks it too.
-It now demands the write of every disk that holds that base, and that `adopt` refuses any other which would lose it. That took a [change to `adopt`](bug-l2020-a-successor-that-never-served.md).
+It now demands the write of every disk that holds that base, and that `adopt` refuses any other which would lose it. That took a [change to `adopt`](../bugs/bug-l2020-a-successor-that-never-served.md).
 
 ## Verdicts on the changes since 13fd760d
 
@@ -1353,10 +1353,10 @@ These are the verdicts of an independent, model-run review, through 924a7629. It
 
 **By its author.** The scenes of package `backup` wait for their shard to be at home, since a stall of the disk once moved a seat first. `TestOneServersAbsenceHandsNoShardToFastClocks` has gained an amendment. No assertion changed.
 
-**By its author.** The marked `TestAForkOfOlderSealsIsProven` and `TestALeaderThatIgnoresAClientLeavesEvidence` gave way to tests of why [K12](bug-k12-fork-of-seals.md) and [K13](bug-k13-censor-leaves-no-evidence.md) have no fix.
+**By its author.** The marked `TestAForkOfOlderSealsIsProven` and `TestALeaderThatIgnoresAClientLeavesEvidence` gave way to tests of why [K12](../bugs/bug-k12-fork-of-seals.md) and [K13](../bugs/bug-k13-censor-leaves-no-evidence.md) have no fix.
 `TestAFloodOfDoubtsHoldsUpNothingAndShowsNoHiddenRecord` expects three findings in place of three flags.
 
-**By its author.** The two tests of H1762 called methods that [are gone](overload-is-demand.md). They now play the same pauses on a queue, and demand that no call is refused. The entrance's tests call `Came` and `Sheds` in place of `Admit`, with no assertion changed.
+**By its author.** The two tests of H1762 called methods that [are gone](../overload-is-demand.md). They now play the same pauses on a queue, and demand that no call is refused. The entrance's tests call `Came` and `Sheds` in place of `Admit`, with no assertion changed.
 **With the fixes of H2015 and L3120.** `TestTwoCopiesOfAnImportsDeleteLeaveRoomForTheNextPut` plays a second copy by hand, whose mark now names its series. `TestATagIsReadWhileAnotherShardIsStopped` lost its mark and was rewritten, with a twin for earlier rules. `TestNoStateFramesOrFailsTheServerThatFillsFromIt` tries more claims.
 
 **The union's time, by its author.** `TestARepeatAppliesOnceThoughAMembersClockWasADayBehind` waits for the shard's leap, and not for the slow member's replacement, which no longer happens.
@@ -1389,7 +1389,7 @@ These are the verdicts of an independent, model-run review of the changes from 6
 |---|---|---|
 | `TestPaymentsGoOnOnceMostClocksAreSetBack` | It lost its mark by gaining a put. Without that the payment still fails, as "unknown" | The old form is `TestTheFirstPaymentAfterALeapIsMade`, marked (H2016) |
 | `TestPaymentsGoOnOnceClocksThatRanAheadAreRight` | It gained that put too, with no need | As it was |
-| `TestAForkOfOlderSealsIsProven` | Deleted, by [an argument about another case](no-fix-arguments.md) | Marked again (K12) |
+| `TestAForkOfOlderSealsIsProven` | Deleted, by [an argument about another case](../no-fix-arguments.md) | Marked again (K12) |
 | `TestNoStateFramesOrFailsTheServerThatFillsFromIt` | It lost its leap of eight days, and by its coverage no longer forgot any session | `TestNoFalseStateFramesAServerThatForgetsSessions` does, with six fixed seeds, since each takes 360 entries |
 
 **The old form fails, for a cause that is recorded.**
@@ -1409,7 +1409,7 @@ The old forms of L641's and K9's tests pass.
 - The scenes with `backUpLongAfter` or dropped trails avoid a fix in order to reach their assertions. L1521 and L641 have their own tests.
 - The simulator's firms sign again, name tails and mark more lost disks, as an operator now must. Its books are judged in more runs.
 - `mixed-races` probes all accounts only after its races. Its author reports that a draft which did so during them failed, as H1502, which is open.
-- The plants for W2007 and W1222 were added and dropped, since [the simulator misses them](deals.md). Both bugs have unit tests.
+- The plants for W2007 and W1222 were added and dropped, since [the simulator misses them](../deals.md). Both bugs have unit tests.
 
 **As strict, or stricter.** All others, among them H1762's two and the check from outside. So are two earlier changes. `AwaitHome` in the scenes of package `backup` only ends their setup, before any fault.
 The amendment in `TestOneServersAbsenceHandsNoShardToFastClocks` adds a step before the same assertion, and a shard's clock never goes back, so an earlier leap would still show.
@@ -1433,11 +1433,11 @@ These had a minority write after all servers had restarted, which [cannot be tol
 
 ## Memos before rights
 
-- `TestARepeatGetsItsOutcomeAfterItsRightsAreGone` demanded "denied" for another call under a used idempotency key. Under rules 4 it now demands "reused" ([W3425](bug-w3425-denied-in-another-form.md)), and reads both keys back.
+- `TestARepeatGetsItsOutcomeAfterItsRightsAreGone` demanded "denied" for another call under a used idempotency key. Under rules 4 it now demands "reused" ([W3425](../bugs/bug-w3425-denied-in-another-form.md)), and reads both keys back.
 
 **H462, by its author.** The tests of H2640 and H2820 need stale copies that cannot be proven. Their scene now drops the asks for testimonies. Their assertions are unchanged.
 
-**K19, by its author.** A test that a watching client asks for no remains went with [its rule](bug-k19-starved-unions-keep-changing.md). `offerToLateUnion` now takes its delay as an argument, and reports a failed call before a slow one. Its limits are the same.
+**K19, by its author.** A test that a watching client asks for no remains went with [its rule](../bugs/bug-k19-starved-unions-keep-changing.md). `offerToLateUnion` now takes its delay as an argument, and reports a failed call before a slow one. Its limits are the same.
 
 **A stand-in that filled, by its author.** `TestAStandInAndABackupTogetherKeepEveryWrite` once waited in vain for a stand-in. The disk had stalled as that was seated, so it fetched the records, as it should. `seatStandIn` now sets its scene once more in that case. No assertion has changed.
 
@@ -1450,7 +1450,7 @@ These are those of an independent, model-run review. It read the diff of the tes
 
 **They demand less, with cause.**
 
-- `TestServersThatAreBackFirstBackdateNoWrite` and the two of three servers demanded service, and now demand a refusal. The first needs that. The other two have one shard, all of whose members are back, so they fix a refusal that [is needless](no-fix-arguments.md#a-second-review). `TestWritesDoNotWaitForServersThatHadNoSeat` keeps the demand for service, marked.
+- `TestServersThatAreBackFirstBackdateNoWrite` and the two of three servers demanded service, and now demand a refusal. The first needs that. The other two have one shard, all of whose members are back, so they fix a refusal that [is needless](../no-fix-arguments.md#a-second-review). `TestWritesDoNotWaitForServersThatHadNoSeat` keeps the demand for service, marked.
 - L3000's takes "unknown" for an answer, and still demands one payment. The README says so.
 - `TestASureTimeIsNeverBeforeAnAnsweredOne` is new, and its long run now skips two failing seeds by number. That is a change of seeds, though both bugs (H3460, W2940) have marked tests. It also excuses any reordering in a run that has once met W2940's race, which could hide another cause. Neither is put back.
 - H3303's is deleted. Its client's clock went back by only an hour, but it took 336 separate leaps, which nothing tells from two weeks. One leap has its test.

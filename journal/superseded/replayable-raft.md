@@ -1,6 +1,6 @@
 # A Raft that can be replayed
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [verify-then-act.md](verify-then-act.md): a read now waits for an acknowledgement that repeats the root of its result, and not for any later one. The rest stands.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [verify-then-act.md](verify-then-act.md): a read now waits for an acknowledgement that repeats the root of its result, and not for any later one. The rest stands.
 
 ## The problem
 

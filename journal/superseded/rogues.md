@@ -1,6 +1,6 @@
 # Rogues: how they cheat, and how fast they are caught
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [verify-then-act.md](verify-then-act.md): the figures and outcomes before "On the second design" are of the first. How a rogue is built stands.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [verify-then-act.md](verify-then-act.md): the figures and outcomes before "On the second design" are of the first. How a rogue is built stands.
 
 P3 and P4 can only be tested against servers that really cheat. A rogue that reports itself, or that a test
 helps along, would show nothing.

@@ -1,6 +1,6 @@
 # A witness that reuses its own replica's results
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The last section takes back the sharing with the server's own replica.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The last section takes back the sharing with the server's own replica.
 
 **Problem.** A server runs three replicas of each shard: its own, and its witness's copies of the other two. Each executed every write, and a leader's
 did so twice, for the result and again at the commit. That is twelve executions across a shard's three servers. Each walks the table of sessions, reads a

@@ -1,6 +1,6 @@
 # The simulator
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [oracle.md](oracle.md): all that this says of judging and of excuses has gone, and its findings are of the first design. The simulator itself stands.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [oracle.md](oracle.md): all that this says of judging and of excuses has gone, and its findings are of the first design. The simulator itself stands.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Fewer bytes beside each reply
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **Problem.** The second signature doubled `commitment_ratio`, to 0.41. The target is 0.35, and 0.05 for `audit_ratio`, which was 0.053. We counted the bytes
 by kind, at f3fdf09, on four servers with 332 shards. Data is about 1,800 bytes an operation.

@@ -1,6 +1,6 @@
 # The state trie, its storage, and snapshots
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [verify-then-act.md](verify-then-act.md): an offer is now replayed before any record is fetched, so a rogue has no way to offer the snapshot under "Limits". The trie, its storage and the fetch stand.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [verify-then-act.md](verify-then-act.md): an offer is now replayed before any record is fetched, so a rogue has no way to offer the snapshot under "Limits". The trie, its storage and the fetch stand.
 
 ## The problem
 
@@ -44,7 +44,7 @@ Measured at commit 6136573 on a 32-core AMD EPYC virtual machine, 128 GiB, one v
 | bytes of nodes, lists and deletions logged per write | 575 | 1,990 |
 
 At a million keys the trie logs twice as many bytes as a 1 KiB value does, because 128 random writes share few
-branches. [trie-shape.md](trie-shape.md) measures other shapes, and roots further apart.
+branches. [trie-shape.md](../trie-shape.md) measures other shapes, and roots further apart.
 
 ## Snapshots
 

@@ -1,6 +1,6 @@
 # A signature that has been read is kept until it is compared
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The rule behind A3, A4, A6 and A10: what a witness cannot check at once goes on its disk.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The rule behind A3, A4, A6 and A10: what a witness cannot check at once goes on its disk.
 
 A witness's inbox is in memory, holds one stream, and gives a message five seconds. It used to take the signatures along whenever it gave something up: at expiry, at a new stream,
 at a skip and at a restart. Sixteen *strays* were kept beside it, and the rest were crowded out. Each of those was a way to tell a lie and have it forgotten.

@@ -1,6 +1,6 @@
 # Suspicions, decided
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: What a reading of fc58454 suspected but did not show, and attacks on fixes that had only been read.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: What a reading of fc58454 suspected but did not show, and attacks on fixes that had only been read.
 
 ## The suspicions
 
@@ -15,7 +15,7 @@
 | Records that are staged from another branch, or over a replica's own, overwrite its values | Mended | `TestSnapshotOfAnotherBranchKeepsEveryValue`, `TestFallbackHasEveryValueOfItsOwnBranch` |
 | A replica that gives way erases before it has the other branch | Mended: [L9](bug-l9-giving-way.md) | `TestBugOneLostDiskAfterAForkEmptiesTheShard` |
 | A signature from before a lost disk wipes that replica again, and a confirmed write with it | Mended: [L7](bug-l7-kept-signatures.md), [L7b](bug-l7b-kept-signatures-again.md), [L14](bug-l14-refilled-with-a-fork.md) | `TestBugOldSignaturesInTurnMakeBothHonestServersEraseTheShard`, `TestBugHealthyReplicaGivesUpAConfirmedWriteForARefilledOne` |
-| A fork and an old honest disk lose a confirmed write | Mended. With a waiver besides, it is a [limit](../docs/threat-model.md) | `TestDiskThatGoesBackToAForkedTailUndoesNoConfirmedWrite` |
+| A fork and an old honest disk lose a confirmed write | Mended. With a waiver besides, it is a [limit](../../docs/threat-model.md) | `TestDiskThatGoesBackToAForkedTailUndoesNoConfirmedWrite` |
 | A PUT with `Content-Range` stores the part as the whole | Mended | `TestAPartOfAValueIsNotStoredAsTheWhole` |
 | A leader's invitation makes a successor ready with no records | **Real:** [H43](bug-h43-successor-ready-with-nothing.md) | `TestSuccessorIsNotReadyOnOneHoldersWordThatThereAreNoRecords` |
 | **Wrong answers** | | |
@@ -63,8 +63,8 @@ The check of acknowledgements that could refuse an honest leader's snapshots has
 | A12 | The switch between other amendments, or beside a drain of the silent server | Held | `TestNoAmendmentSmugglesASwitchOfRulesPastTheCheck` |
 | C1 | The costliest replay with 65,536 proof nodes, and huge lists at every byte of a checkpoint | Held, at 161 MiB | `TestUnusedProofNodesAddLittleToTheCostliestProof`, `TestNoListInACheckpointTakesGigabytes` |
 | C3, C4 | A leader pads its parcels with feeds and values while receipts wait | Held | `TestPaddedParcelsAreNotKeptInMemory` |
-| C6 | Lists whose elements are not objects | **Broke:** [C12](bug-c12-lists-in-a-charter.md) | `TestNoListMakesADraftTakeGigabytes` |
-| C8 | An end by a signal | **Broke:** [C13](bug-c13-no-restart-after-a-signal.md) | `TestSystemdRestartsAMemberThatASignalEnds` |
+| C6 | Lists whose elements are not objects | **Broke:** [C12](../bugs/bug-c12-lists-in-a-charter.md) | `TestNoListMakesADraftTakeGigabytes` |
+| C8 | An end by a signal | **Broke:** [C13](../bugs/bug-c13-no-restart-after-a-signal.md) | `TestSystemdRestartsAMemberThatASignalEnds` |
 | H19 | Marks that are scattered | Held. So it did, in one run, with each mark in a stream of its own: 1.5 s of 20, where 2.5 are allowed | `TestNoOrderOfMarksTakesAClientsGoroutine` |
 | H103 | A stale read, signed among those that a witness will look up | **Broke:** [W51](bug-w51-lookup-of-a-read-on-no-stream.md) | `TestOnlyWhatAWitnessHasFoundOnItsStreamIsLookedUp` |
 | H105 | A segment with two reads, of which the third's log bears out only the first | Held | `TestOnlyTheVouchedPartOfASegmentIsConfirmed` |

@@ -1,6 +1,6 @@
 # Ten minutes under load
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The figures are of the first design.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: The figures are of the first design.
 
 No run of 24 servers had lasted long enough to release history or free a file. These did, on a 32-core AMD EPYC virtual
 machine with 128 GiB and 79 GB of free disk that ran nothing else. Its memory had been touched once beforehand, and one server

@@ -3,7 +3,7 @@
 > **Superseded** by [the-unions-time.md](the-unions-time.md): two wrong clocks of a shard still reordered writes.
 
 A revision is a time, and a shard went by the earliest of its members' clocks. So one slow clock gave writes lower revisions than earlier ones elsewhere.
-[STM and watches](bug-k4-stm-beside-a-slow-clock.md) missed 40 of 40 writes beside a clock that was 300 ms slow, and [adds](bug-w2202-adds-out-of-real-order.md) lost their order in one pair of 200 beside one of 50 ms.
+[STM and watches](../bugs/bug-k4-stm-beside-a-slow-clock.md) missed 40 of 40 writes beside a clock that was 300 ms slow, and [adds](../bugs/bug-w2202-adds-out-of-real-order.md) lost their order in one pair of 200 beside one of 50 ms.
 
 | Option | Why not |
 |---|---|

@@ -1,6 +1,6 @@
 # Every shard goes by the union's time
 
-> **Superseded** by [servers-by-intervals.md](servers-by-intervals.md): servers no longer keep the time.
+> **Superseded** by [servers-by-intervals.md](../servers-by-intervals.md): servers no longer keep the time.
 
 ## What rests on clocks
 
@@ -13,8 +13,8 @@
 
 ## What failed
 
-A shard went by its members' [earliest clock](bug-k4-stm-beside-a-slow-clock.md), then by [their middle one](the-middle-clock.md), then by the middle one of [all that were heard](bug-w2940-servers-disagree-on-the-time.md),
-and then by that of a majority, [carried on](bug-l3000-a-restart-lets-a-shard-leap.md) if that was lost, [unless a member lacked it](bug-h3040-a-time-that-not-all-members-have.md). Tests [broke each](bug-w3043-h3045-several-wrong-clocks.md).
+A shard went by its members' [earliest clock](../bugs/bug-k4-stm-beside-a-slow-clock.md), then by [their middle one](the-middle-clock.md), then by the middle one of [all that were heard](bug-w2940-servers-disagree-on-the-time.md),
+and then by that of a majority, [carried on](../bugs/bug-l3000-a-restart-lets-a-shard-leap.md) if that was lost, [unless a member lacked it](bug-h3040-a-time-that-not-all-members-have.md). Tests [broke each](bug-w3043-h3045-several-wrong-clocks.md).
 Our wrong guess was that the choice among clocks mattered. All had the same three faults: the time fell when its inputs did, a restart forgot it, and without a majority each shard had a rule of its own.
 
 ## The invariant
@@ -27,12 +27,12 @@ Each firm's first four servers are *timekeepers*, and share its one weight. One 
 2. A leader gives entries the *agreed* time: the latest that so many announce. All who hear those will have it a ping later. So what one server alone has seen moves nothing, and is given up in ten to twenty seconds.
 3. For 700 ms after the agreed time has stepped, a leader holds each receipt until the old time has reached its revision, or those 700 ms are over.
 4. Under rules 4 a step of over a minute ages no version or value, and a memo only by that minute. That is in the reference, so it holds whatever all clocks show.
-5. Under earlier rules a leap ages them all. So writes [wait while one can be seen coming](bug-l3002-half-of-the-clocks-slow.md).
+5. Under earlier rules a leap ages them all. So writes [wait while one can be seen coming](../bugs/bug-l3002-half-of-the-clocks-slow.md).
 6. Writes wait unless their leader is [sure that none has had a later time](bug-w3300-first-back-after-an-outage.md). While three firms are unheard, the time neither leaps nor falls.
 
 A shard goes by its earliest member only if one is of 13fd760d, or if its leader hears too few firms for rule 2. An older leader is told the announced time as its follower's clock.
 
-This made needless the members' middle clock, the carried time, a follower's check against outsiders' clocks ([H805](bug-h805-followers-that-cannot-close.md)), a closer's highest clock ([H606](bug-h606-clock-gone-back-at-a-restart.md)), and replacing a server for its wall clock.
+This made needless the members' middle clock, the carried time, a follower's check against outsiders' clocks ([H805](../bugs/bug-h805-followers-that-cannot-close.md)), a closer's highest clock ([H606](../bugs/bug-h606-clock-gone-back-at-a-restart.md)), and replacing a server for its wall clock.
 
 `TestWrongClocksGiveNoWrongAnswer` sets any clocks to anything, among restarts, pauses, cuts, dead servers and amendments, with 4, 5 and 8 firms. In our first try the agreed time never fell, and a server led as soon as it had started.
 That reordered puts in 13 of 100 seeds, after most servers had restarted with slow clocks. Now it follows those who are heard, rule 3 covers a fall too, and a server first listens for up to 700 ms. None of 200 seeds then did.

@@ -1,6 +1,6 @@
 # The second design: nothing on one firm's word
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [third-signature.md](third-signature.md) and [digests-once.md](digests-once.md): only in how a move is approved, and in how a witness stores its digests. This is the present design.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [third-signature.md](third-signature.md) and [digests-once.md](digests-once.md): only in how a move is approved, and in how a witness stores its digests. This is the present design.
 
 ## The problem
 
@@ -31,7 +31,7 @@ detention. Each has an entry here, and the holes were in the gaps between them.
 | Byzantine agreement | Not tried. It takes four replicas where the union has three, and gives an auditor no evidence. |
 | **Replay before acting, and two signatures on every result** | Chosen. A lie that nobody has acted on does no harm, so the plea of loss can be allowed without conditions. |
 
-The rules are R13, R14 and R16 to R19 in [architecture.md](../docs/architecture.md#invariants).
+The rules are R13, R14 and R16 to R19 in [architecture.md](../../docs/architecture.md#invariants).
 
 ## Choices made while building it
 
@@ -65,7 +65,7 @@ each second in a row for each stream, so each is written twice. A row for each s
 
 ## What the model found before the code ran
 
-The exhaustive search in [model/](../model/README.md) broke the rules as we had written them in six ways. Each is now a switch there.
+The exhaustive search in [model/](../../model/README.md) broke the rules as we had written them in six ways. Each is now a switch there.
 
 | The rule said | What broke it | It now says |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Restarts, vouchers and floors
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [verify-then-act.md](verify-then-act.md), [moving-seats.md](moving-seats.md) and [farewell.md](farewell.md): streams are now numbered in place of displacing each other, a proof does waive a grant, and a planned stop needs only one. The floor stands.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [verify-then-act.md](verify-then-act.md), [moving-seats.md](moving-seats.md) and [farewell.md](farewell.md): streams are now numbered in place of displacing each other, a proof does waive a grant, and a planned stop needs only one. The floor stands.
 
 ## The problem
 
@@ -50,7 +50,7 @@ an incarnation that it has itself displaced.
 
 ## What the model checker said
 
-The rule was then written in Promela (`model/` at f721e62, since replaced by [a model in Go](../model/README.md)). No search with one disk lost at a time found two
+The rule was then written in Promela (`model/` at f721e62, since replaced by [a model in Go](../../model/README.md)). No search with one disk lost at a time found two
 leaders or a lost entry, and the checker finds each of six planted faults. But
 "every such point was on two disks, so one lost disk cannot put it out of reach" was wrong twice.
 

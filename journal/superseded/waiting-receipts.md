@@ -1,6 +1,6 @@
 # Receipts that wait for a witness which is away
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd.
 
 **Problem.** A client keeps each receipt until both witnesses have compared it (R9). With one firm of eight down, a gateway at 24,000 calls a second gains about 9,500 such receipts a second, and each took a kilobyte of live memory.
 In the ten-minute run it grew from 0.3 to 2.5 GB. It stopped there only because, beyond a million, it gave receipts up. So after two minutes of an outage R9 was no longer kept. They did stay in the gateway's files, but
@@ -25,7 +25,7 @@ The simulator's clients use bundles of eight, so that its runs move receipts too
 
 ## Measured
 
-One gateway at 23,750 calls a second on an 8-core virtual machine, against [stand-ins for 240 servers](gateway-pipeline.md#what-one-call-costs-at-240-servers). Thirty of them stopped about 15 s into the load. Once each. No call failed.
+One gateway at 23,750 calls a second on an 8-core virtual machine, against [stand-ins for 240 servers](../gateway-pipeline.md#what-one-call-costs-at-240-servers). Thirty of them stopped about 15 s into the load. Once each. No call failed.
 
 | | Away for | Most resident | Waiting, at most | Given up | Median / p99, ms |
 |---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # What the repairs cost
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Each bug's own file has the details. This sums them up against fc58454.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Each bug's own file has the details. This sums them up against fc58454.
 
 ## Speed
 
@@ -16,7 +16,7 @@ One 32-core machine with nothing else on it, the two commits in turn, four timed
 | Bytes written to disk for an operation | 8,724 (8,551 to 8,872) | 8,805 (8,682 to 8,976) |
 | Audit traffic against data | 6.1% | 6.1% |
 
-Each difference in the servers' time and the disk is within the range of the runs. That is a light load. The peak has not been measured again, so [the figures of speed](../docs/performance.md) all predate the repairs.
+Each difference in the servers' time and the disk is within the range of the runs. That is a light load. The peak has not been measured again, so [the figures of speed](../../docs/performance.md) all predate the repairs.
 
 After that a client began to [sync each receipt before it hands out the result](bug-l16-confirm-forgets.md#after-a-crash), which is the dearest fix. With a whole union on two cores, and one firm cut off for 12 s:
 
@@ -49,7 +49,7 @@ The fixes that came with rules 10 and 11 added nothing that this load shows, alt
 | Median write, ms | 7.5 (7.0 to 7.7) | 7.6 (7.5 to 8.0) |
 | p99 of a write, ms | 19 (17 to 21) | 19 (18 to 25) |
 
-[A burst of large reads](bug-c31-values-beyond-the-limit-on-memory.md) is much slower on a server with little memory, and [the lowest limit](bug-c33-one-firms-largest-frames.md) is 384 MiB, where it was 344. [An export](bug-w56-imported-history-is-its-writers-word.md) makes a signed read for each key, and [an import](bug-w54-import-writes-a-record-twice.md) up to three more reads.
+[A burst of large reads](bug-c31-values-beyond-the-limit-on-memory.md) is much slower on a server with little memory, and [the lowest limit](../bugs/bug-c33-one-firms-largest-frames.md) is 384 MiB, where it was 344. [An export](bug-w56-imported-history-is-its-writers-word.md) makes a signed read for each key, and [an import](bug-w54-import-writes-a-record-twice.md) up to three more reads.
 
 ## Disk
 

@@ -1,8 +1,8 @@
 # When to close a seal
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [beats.md](beats.md) and [batch-interval.md](batch-interval.md): the gap between seals has become the batch interval, and signatures are verified in batches. "An idle server" stands.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [beats.md](../beats.md) and [batch-interval.md](../batch-interval.md): the gap between seals has become the batch interval, and signatures are verified in batches. "An idle server" stands.
 
-The gap that was chosen here has since become a beat, in which frames are also read ([beats.md](beats.md)).
+The gap that was chosen here has since become a beat, in which frames are also read ([beats.md](../beats.md)).
 
 ## The problem
 
@@ -69,7 +69,7 @@ never reaches its limit: a short gap gathers few frames, which keeps the gap sho
 With the second command, whose runs differ by a tenth or more:
 
 - **Writing from the sender's goroutine** (8bd7ca1, kept). Waking each connection's writer instead gave 847, 783 and
-  901 µs, against the 852, 683 and 731 above. Later, on a quiet machine, it [showed no gain](one-thread.md#three-tricks-switched-off), and nor did the cap of four processors below.
+  901 µs, against the 852, 683 and 731 above. Later, on a quiet machine, it [showed no gain](../one-thread.md#three-tricks-switched-off), and nor did the cap of four processors below.
 - **Tables of a key's multiples** (f3c5452, removed in 3d57ad6). A server hears from few keys, so verification can be
   all additions. In a loop that took 20 to 24 µs against 36. In a server, verification fell only from 11.2% of the
   profile to 10.2%, probably because a 161 KiB table is never in the cache. That is not worth curve arithmetic of our own.

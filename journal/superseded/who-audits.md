@@ -1,6 +1,6 @@
 # Who audits, and from what
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [verify-then-act.md](verify-then-act.md): a follower's feed now goes with each acknowledgement too, as the leader replays it first. Replicas as witnesses, and the feed of inputs, stand.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: Partly superseded by [verify-then-act.md](verify-then-act.md): a follower's feed now goes with each acknowledgement too, as the leader replays it first. Replicas as witnesses, and the feed of inputs, stand.
 
 ## The problem
 

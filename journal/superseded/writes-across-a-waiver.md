@@ -1,6 +1,6 @@
 # A write from before a waiver must not be overtaken
 
-> **Superseded** by [third-design.md](third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client numbers no write from after a waiver until its earlier ones have ended.
+> **Superseded** by [third-design.md](../third-design.md): this is about an earlier core, last at 700a3bcd. Its mark then: A client numbers no write from after a waiver until its earlier ones have ended.
 
 **How it showed.** On a crowded machine `TestLongRestore` often had one write end as unknown, just after the restore: "the shard has closed this client's session".
 
