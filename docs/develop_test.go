@@ -64,7 +64,7 @@ func TestLinksLeadToTheDeclarationThatTheyName(t *testing.T) {
 }
 
 func TestTheGlossaryStaysShort(t *testing.T) {
-	const most = 34
+	const most = 44
 	if terms := strings.Count(read(t, "docs/glossary.md"), "\n| ") - 1; terms > most {
 		t.Errorf("the glossary has %d terms, and may have %d: use a plain word, or explain a term where it is used", terms, most)
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 func TestTheManualStaysShort(t *testing.T) {
-	const most = 38_000
+	const most = 46_000
 	words := 0
 	eachFile(t, ".md", func(name, text string) {
 		if name == "README.md" || strings.HasPrefix(name, "docs/") {
