@@ -15,6 +15,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	etcd "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -25,6 +26,7 @@ import (
 type gateway struct {
 	Firm, Etcd, HTTP, Log string
 	web                   *http.Client
+	client                *etcd.Client
 	kv                    pb.KVClient
 	watches               pb.WatchClient
 }

@@ -78,7 +78,13 @@ const (
 	onlyIssuers    promise = 170
 	charterFloor   promise = 171
 	consentOnce    promise = 172
+	policyBinds    promise = 173
+	callersNamed   promise = 174
 	siteLost       promise = 180
+	reverted       promise = 204
+	leasesExact    promise = 280
+	oneHolder      promise = 281
+	rangeDeleted   promise = 282
 )
 
 var titles = map[promise]string{
@@ -152,6 +158,12 @@ var titles = map[promise]string{
 	charterFloor:   "no debit passes the charter's floor",
 	consentOnce:    "a consent applies once",
 	siteLost:       "every shard outlives one site of four",
+	policyBinds:    "a gateway's policy binds each caller",
+	callersNamed:   "the access log names each write's caller",
+	reverted:       "`revert` undoes no later write",
+	leasesExact:    "a lease lasts its term, and ends with its keys",
+	oneHolder:      "no two holders both pass a guarded write",
+	rangeDeleted:   "a delete of a range misses no key",
 	peakCarried:    "240 servers carry the peak (needs -union)",
 	synced:         "power cuts and clocks lose nothing (needs -union)",
 }

@@ -99,6 +99,8 @@ func scenarios(lies []behaviour) []scenario {
 		{name: "rot", firms: 4, shards: 2, disks: damageStops, script: rot},
 		{name: "full", firms: 4, shards: 1, disks: damageStops, script: fullDisks},
 		{name: "access", firms: 4, shards: 4, script: access},
+		{name: "policy", firms: 4, shards: 4, script: policy},
+		{name: "revert", firms: 4, shards: 4, script: revert},
 		{name: "secrets", firms: 4, shards: 1, script: secrets},
 		{name: "transfer", firms: 4, shards: 4, script: exportAmidCrash, sequel: importElsewhere},
 		{name: "minority", firms: 4, shards: 1, script: minority},
@@ -118,7 +120,7 @@ func scenarios(lies []behaviour) []scenario {
 			loads = append(loads, s)
 		}
 	}
-	return slices.Concat(loads, drawnStorms(), paymentScenarios(), mixedScenarios(), clearingScenarios(), meetings(), timeScenarios(), lullScenarios(), all, rogueScenarios(lies), plots())
+	return slices.Concat(loads, drawnStorms(), paymentScenarios(), mixedScenarios(), clearingScenarios(), meetings(), timeScenarios(), lullScenarios(), leaseScenarios(), all, rogueScenarios(lies), plots())
 }
 
 // alwaysInCI names the scenarios that -ci plays whatever its seed.

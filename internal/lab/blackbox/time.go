@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// everyClock is the lab's flag by which all processes of four firms can be given wrong clocks and timers.
+var everyClock = "--rogues " + strings.Join(slices.Concat(numbered("s", 4), numbered("council-f", 4), numbered("gateway-f", 4)), ",")
+
 // timeScenarios strike at the union's time. Each has payments, snapshots and watches, and stays within what is promised:
 // at most one councillor, and one server, has a wrong timer or an old disk at a time.
 func timeScenarios() []scenario {
@@ -23,7 +26,7 @@ func timeScenarios() []scenario {
 	for i := range all {
 		s := &all[i]
 		s.name, s.firms, s.shards, s.payments, s.mix = "time-"+s.name, 4, 4, usualPayments/2, mix{rate: 100}
-		s.flags = "--rogues " + strings.Join(slices.Concat(numbered("s", 4), numbered("council-f", 4), numbered("gateway-f", 4)), ",")
+		s.flags = everyClock
 	}
 	return all
 }

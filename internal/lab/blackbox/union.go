@@ -83,18 +83,17 @@ func (t *trial) connect() (hangUp func()) {
 		must(fmt.Errorf("the union did not start: see %s", t.path("lab.log")))
 	}
 	web := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
-	var clients []*etcd.Client
 	for _, g := range lab.Gateways {
 		client, err := etcd.New(etcd.Config{Endpoints: []string{g.Etcd}, Logger: zap.NewNop()})
 		must(err)
-		clients, g.web, g.kv = append(clients, client), web, pb.NewKVClient(client.ActiveConnection())
+		g.client, g.web, g.kv = client, web, pb.NewKVClient(client.ActiveConnection())
 		g.watches = pb.NewWatchClient(client.ActiveConnection())
 	}
 	t.gateways = lab.Gateways
 	return func() {
 		web.CloseIdleConnections()
-		for _, client := range clients {
-			client.Close()
+		for _, g := range lab.Gateways {
+			g.client.Close()
 		}
 	}
 }
