@@ -49,6 +49,8 @@ type server struct {
 	now     time.Duration
 	ahead   atomic.Int64 // of its wall clock
 	stalled atomic.Pointer[chan struct{}]
+
+	misdating time.Duration // of the files that it signs again
 }
 
 func newRig(t *testing.T, servers int) *rig {

@@ -103,22 +103,23 @@ func (v *verifier) checkIndex(one *archive, in volume) {
 // A cover is how far some sections of a shard reach, taken in order.
 type cover struct {
 	end      place
-	isLate   bool      // it does not begin with the first entry
-	endedAt  time.Time // that of its last file
+	isLate   bool // it does not begin with the first entry
+	endedAt  reference.Time
+	start    gap // before its first entry, if it is late
 	gaps     []gap
 	versions int
 }
 
-// A gap is the entries in (from, to], which lie between two files.
+// A gap is the entries in (from, to], which lie between two sections. Its times are those of their receipts: a server could give its files any.
 type gap struct {
 	from, to      uint64
-	after, before time.Time
+	after, before reference.Time
 	text          string
 }
 
 // has reports whether a write lies well within the gap. A stand-in gives its seat up before it has the last receipts.
 func (g gap) has(d debt) bool {
-	return g.from < d.index && d.index <= g.to && d.shown.time.Sub(g.after) > slack && g.before.Sub(d.shown.time) > slack
+	return g.from < d.index && d.index <= g.to && d.at.Sub(g.after) > slack && g.before.Sub(d.at) > slack
 }
 
 // add takes the part of a section that is kept, and returns an error if it leaves out versions.
@@ -127,10 +128,10 @@ func (c *cover) add(s *Section, k *stored, kept uint64) error {
 	case kept <= max(c.end.Index, k.from.Index):
 		return nil
 	case k.from.Index > c.end.Index && c.end.Index == 0:
-		c.isLate = true
+		c.isLate, c.start = true, gap{to: k.from.Index, before: s.clock}
 	case k.from.Index > c.end.Index:
 		text := fmt.Sprintf("entries %d to %d of shard %d, from before %s", c.end.Index+1, k.from.Index, k.shard, s.clock.Wall().Format(time.RFC3339))
-		c.gaps = append(c.gaps, gap{c.end.Index, k.from.Index, c.endedAt, k.file.time, text})
+		c.gaps = append(c.gaps, gap{c.end.Index, k.from.Index, c.endedAt, s.clock, text})
 	case s.pointAt(c.end.Index) == c.end.Point && s.runningAt(c.end.Index) != c.end.running:
 		return errLeavesOut
 	}
@@ -139,13 +140,14 @@ func (c *cover) add(s *Section, k *stored, kept uint64) error {
 			c.versions++
 		}
 	}
-	c.end, c.endedAt = s.placeAt(kept), k.file.time
+	c.end, c.endedAt = s.placeAt(kept), s.clock
 	return nil
 }
 
 // A debt is the last write for which a server has vouched as a full member, as another's archive shows.
 type debt struct {
 	index uint64
+	at    reference.Time // by the ledger
 	shown *file
 }
 
@@ -168,7 +170,7 @@ func (v *verifier) checkShard(shard charter.Shard) {
 		for _, vouch := range s.Final.Vouches {
 			if vouch.HasResults() && s.lastWrite > 0 && s.lastWrite <= kept && !v.window.isBefore(k.file.time.Add(-slack)) {
 				name := v.Charter().Member(vouch.By.Seal.Server).Name
-				debts[name] = append(debts[name], debt{s.lastWrite, k.file})
+				debts[name] = append(debts[name], debt{s.lastWrite, s.clock, k.file})
 			}
 		}
 	}
@@ -225,7 +227,7 @@ func (v *verifier) judge(one *archive, shard charter.Shard, c *cover, images []*
 			}
 		}
 		switch {
-		case !wasHome:
+		case !wasHome && !slices.ContainsFunc(debts, c.start.has):
 			summary.StoodIn++
 		case !c.isLate || !v.window.since.IsZero():
 		case len(images) == 0:
@@ -235,7 +237,7 @@ func (v *verifier) judge(one *archive, shard charter.Shard, c *cover, images []*
 		}
 	}
 	debts = slices.DeleteFunc(slices.Clone(debts), func(d debt) bool { return d.index <= reached })
-	hasLeft := func(d debt) bool { return !isHome && c != nil && d.shown.time.Sub(c.endedAt) <= slack }
+	hasLeft := func(d debt) bool { return !isHome && c != nil && d.at.Sub(c.endedAt) <= slack }
 	if i := slices.IndexFunc(debts, func(d debt) bool { return !isExcused(one, d.shown) && !hasLeft(d) }); i >= 0 {
 		v.note(one, Short, "it has shard %d up to entry %d, but its server has vouched for a write at entry %d, as %s shows", shard, reached, debts[i].index, debts[i].shown.path)
 	} else if len(debts) > 0 {

@@ -6,11 +6,14 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// rewrite has a server sign its files again, with other bodies.
+// rewrite has a server sign its files again, with other bodies, and with their times moved by its misdating.
 func (s *server) rewrite(edit func(k *stored, body []byte) []byte) {
 	var previous wire.Hash
 	for _, path := range must(filepath.Glob(filepath.Join(s.dir, "*", "*", "*.archive"))) {
@@ -21,7 +24,7 @@ func (s *server) rewrite(edit func(k *stored, body []byte) []byte) {
 				parcels = append(parcels, &parcel{block: k.block, body: [2][]byte{body}, keys: must(k.readKeys())})
 			}
 		}
-		h.blocks, h.previous = nil, previous
+		h.blocks, h.previous, h.time = nil, previous, h.time.Add(s.misdating)
 		previous = must(writeFile(path, &h.head, parcels, s.signer()))
 	}
 }
@@ -131,6 +134,22 @@ func TestOnlyAShardsHomeOwesAllItsEntries(t *testing.T) {
 			t.Errorf("shard 0 is at home on %v, and %s has the findings %+v", home, s.name, report.Findings)
 		}
 	}
+}
+
+// A server that has left a shard owes it all but its last seconds. Those are counted by the ledger's clock, which it cannot forge.
+func TestAServerThatHasLeftCannotShortenItsArchiveByMisdatingIt(t *testing.T) {
+	r := newRig(t, 2)
+	r.archived(4)
+	for _, s := range r.servers {
+		s.writer.End(s.now)
+		s.kill()
+	}
+	rogue := r.servers[0]
+	first := rogue.sections()[0]
+	rogue.misdating = time.Hour
+	rogue.rewrite(func(k *stored, body []byte) []byte { return map[bool][]byte{true: body}[k.file.path <= first] })
+	drained := chartertest.Amended(r.Charter, chartertest.AddServer("s5", "f1"), charter.Change{Kind: charter.DrainServer, Name: rogue.name})
+	r.expectFindings(must(Open(drained, rogue.dir, r.servers[1].dir)), rogue, Short)
 }
 
 func TestAnImageIsSettledByTheMarksBeforeIt(t *testing.T) {
