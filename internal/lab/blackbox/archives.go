@@ -1,12 +1,15 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -112,4 +115,48 @@ func unionFromArchives(t *trial) {
 			k.checkMissing()
 		}
 	})
+}
+
+// readArchives stops a union that has lost no disk. Its archives must then be found sound, and give each busy key's history.
+// Once a file is taken from one, that must be found out, and change no history.
+func readArchives(t *trial) {
+	t.pass(archivedWithin.Seconds())
+	t.do("stop", t.names()...)
+	verify := []string{"archive", "verify", "archive", "--charter", "charter.json"}
+	report, exit, _ := t.run("ledgerwatch", verify...)
+	t.rule(archiveJudged, exit == 0, "of honest archives it says: %.2000s", report)
+	t.checkArchivedHistories(archiveWhole)
+
+	files, err := filepath.Glob(t.path("archive", t.shuffled()[0], "*", "*", "*.archive"))
+	must(err)
+	must(os.Remove(files[len(files)/2]))
+	report, exit, _ = t.run("ledgerwatch", verify...)
+	t.rule(archiveJudged, exit == 1 && bytes.Contains(report, []byte("MISSING")), "without a file its status is %d", exit)
+	t.checkArchivedHistories(archiveJudged)
+}
+
+// checkArchivedHistories holds the archives against the histories that were read back, which the judge holds against all answers.
+func (t *trial) checkArchivedHistories(p promise) {
+	for _, c := range t.record() {
+		if !c.Final || c.Op != "history" || c.Outcome != saw || !strings.HasPrefix(c.Key, prefix+"hot-") {
+			continue
+		}
+		var archived struct {
+			Versions []struct {
+				Revision int64 `json:",string"`
+				Op, Firm string
+				Text     string `json:"value"`
+				Other    []byte `json:"value_base64"`
+			}
+		}
+		out, _, err := t.run("ledgerwatch", "archive", "history", c.Key, "archive", "--charter", "charter.json", "--json", "--out", "archived.history")
+		var versions []Version
+		err = errors.Join(err, json.Unmarshal(out, &archived))
+		for _, v := range archived.Versions {
+			versions = append(versions, Version{v.Revision, v.Op, v.Firm, map[string]string{"put": digest(append(v.Other, v.Text...))}[v.Op]})
+		}
+		exit := t.verifyFile("archived.history").Exit
+		t.rule(p, slices.Equal(versions, c.Versions) && exit == genuine, "%s has %d versions, and the archives %d; the verifier's status is %d (%v)", c.Key, len(c.Versions), len(versions), exit, err)
+		_ = os.Remove(t.path("archived.history")) // if there is none, the verifier has said so
+	}
 }

@@ -157,7 +157,7 @@ func damage(t *trial) {
 	for range 6 {
 		s := fmt.Sprint("s", 1+t.rng.IntN(3))
 		t.do([]string{"kill", "stop"}[t.rng.IntN(2)], s)
-		files, _ := filepath.Glob(t.path("data", s, []string{"*.batches", "*.batches", "*.[sl][so][tg]"}[t.rng.IntN(3)]))
+		files, _ := filepath.Glob(t.path("data", s, []string{"*.batches", valueFiles, "*.[sl][so][tg]"}[t.rng.IntN(3)]))
 		name := files[t.rng.IntN(len(files))]
 		file, err := os.ReadFile(name)
 		must(err)
@@ -180,7 +180,7 @@ func damage(t *trial) {
 // rot spoils every value on one disk. The server must stop, and no read may return such a value.
 func rot(t *trial) {
 	t.do("stop", "s1")
-	files, err := filepath.Glob(t.path("data", "s1", "*.batches"))
+	files, err := filepath.Glob(t.path("data", "s1", valueFiles))
 	must(err)
 	for _, name := range files {
 		file, err := os.ReadFile(name)

@@ -81,6 +81,8 @@ const (
 	policyBinds    promise = 173
 	callersNamed   promise = 174
 	siteLost       promise = 180
+	archiveWhole   promise = 200
+	archiveJudged  promise = 203
 	reverted       promise = 204
 	leasesExact    promise = 280
 	oneHolder      promise = 281
@@ -160,6 +162,8 @@ var titles = map[promise]string{
 	siteLost:       "every shard outlives one site of four",
 	policyBinds:    "a gateway's policy binds each caller",
 	callersNamed:   "the access log names each write's caller",
+	archiveWhole:   "the archives have every version",
+	archiveJudged:  "only a spoilt archive is blamed",
 	reverted:       "`revert` undoes no later write",
 	leasesExact:    "a lease lasts its term, and ends with its keys",
 	oneHolder:      "no two holders both pass a guarded write",

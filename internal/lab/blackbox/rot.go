@@ -17,6 +17,8 @@ const (
 	checkPeriod = 5 * time.Minute // at which the documents say that a server checks one file of its log
 	coldValues  = 200             // of 1 MiB, which fill three files and begin a fourth
 	coldText    = "nobody reads this. "
+	// valueFiles matches a server's log, *.batches, and *.survivors, which have its large values and those that have outlasted the log.
+	valueFiles = "*.[bs][au]*s"
 )
 
 var damageReport = regexp.MustCompile(`.*data directory is damaged.*`)
@@ -58,7 +60,7 @@ func namesOneOf(report string, files []string) bool {
 
 // spoilColdValues changes one byte in place in each file that has such values, and names those files.
 func (t *trial) spoilColdValues(server string) (spoiled []string) {
-	names, err := filepath.Glob(t.path("data", server, "*.batches"))
+	names, err := filepath.Glob(t.path("data", server, valueFiles))
 	must(err)
 	for _, name := range names {
 		content, err := os.ReadFile(name)
