@@ -138,6 +138,8 @@ lags under 10 s. It prints each run, and then the best one again.`,
 	f.IntVar(&load.HotRate, "hot-rate", 0, "further operations a second, all on one key; its shard and the others are reported apart")
 	f.IntVar(&load.Watchers, "watchers", 0, "clients that follow every key meanwhile")
 	f.IntVar(&load.Pages, "pages", 0, "pages of 1,000 keys to list afterwards, across all shards and within a tag")
+	// A tag puts each record on its payer's shard, which saves about 30% of a payment's cost. Off by default, as among a few accounts their
+	// shards would hold every record. Turn it on among many (journal/what-a-payment-costs.md).
 	f.BoolVar(&load.Tagged, "tagged", false, "with --payments: give each record its payer's {tag}, as suits many accounts")
 	f.IntVar(&load.Accounts, "payments", 0, "make each operation a payment among so many `ACCOUNTS`, and check every balance afterwards")
 	f.IntVar(&load.Batch, "batch", 0, "with --payments: send so many of one payer's at a time; rates and costs still count payments")

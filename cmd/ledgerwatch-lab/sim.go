@@ -56,10 +56,12 @@ bad disks and disasters.`,
 	cmd.Flags().BoolVar(&opts.Frames, "frames", false, "print every frame too")
 	// This puts the condition of imports under faults. Off by default, as it changes what each seed does. Turn it on after a change to
 	// conditions or deletes. There is no gain to measure (journal/superseded/bug-w57-late-import-undoes-a-delete.md).
+	cmd.Flags().BoolVar(&opts.StillAbsent, "still-absent", false, "have clients create keys on the condition that imports use")
+	// Each of the rest puts one more feature under faults. They are off by default, as each changes what a seed does. Turn one on after a
+	// change to its feature. There is no gain to measure (journal/third-simulator.md, journal/deals.md, journal/what-disks-keep.md).
 	cmd.Flags().BoolVar(&opts.Payments, "payments", false, "have clients make payments across shards too")
 	cmd.Flags().BoolVar(&opts.Deals, "deals", false, "have clients make and repeat transactions of every kind, amid pauses, leaps of time and all amendments")
 	cmd.Flags().BoolVar(&opts.Readers, "readers", false, "have clients take snapshots, list and watch too")
-	cmd.Flags().BoolVar(&opts.StillAbsent, "still-absent", false, "have clients create keys on the condition that imports use")
 	cmd.Flags().BoolVar(&opts.Lulls, "lulls", false, "have clients call only in bursts, so that faults and readers meet sleeping shards")
 	cmd.Flags().BoolVar(&opts.Keeping, "keeping", false, "narrow the links, amend the terms both ways, and judge which versions the disks keep and free")
 	cmd.Flags().BoolVar(&opts.Upkeep, "upkeep", false, "have the firms keep amending, and a client challenge old vouches")

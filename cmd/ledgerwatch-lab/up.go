@@ -51,9 +51,9 @@ func unionFlags(cfg *lab.Config) *pflag.FlagSet {
 	// (journal/the-archive.md).
 	f.BoolVar(&cfg.Archive, "archive", false, "have each server keep an archive, in archive/SERVER")
 	f.IntVar(&cfg.Procs, "procs", 0, "each server's GOMAXPROCS (default twice its share of this machine)")
+	f.StringVar(&cfg.LogLevel, "log-level", "", "the servers' level of logging; debug shows each complaint and epoch (default info)")
 	// Profiles show where time and memory go. Off by default, as they take a port for each server. Turn them on to trace a cost, as in
 	// journal/comparisons.md. Their own cost was not measured.
-	f.StringVar(&cfg.LogLevel, "log-level", "", "the servers' level of logging; debug shows each complaint and epoch (default info)")
 	f.BoolVar(&cfg.Pprof, "pprof", false, "serve Go's profiles from each server, at the addresses in lab.json")
 	return f
 }
