@@ -141,7 +141,7 @@ func TestAPolicyChangesWhileTheGatewayRuns(t *testing.T) {
 	p := newProgram(t, u, `"read": ["k"], "may": ["status"]`)
 	watch := p.etcd.Watch(t.Context(), "k", etcd.WithCreatedNotify())
 	<-watch
-	for _, bad := range []string{`"read": [null]`, `"read": ["k*"], "may": ["all"]`, `"raed": [""]`, `"read": [""`} {
+	for _, bad := range []string{`"read": [null]`, `"read": ["k*"], "may": ["all"]`, `"raed": [""]`, `"read": [""]}, {"name": "audit "`, `"read": [""`} {
 		p.grant(bad)
 		if _, err := rights.Open(p.policy); err == nil {
 			t.Errorf("the policy %s is taken", bad)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"quayside.example/ledgerwatch/internal/drafting"
 	"quayside.example/ledgerwatch/internal/strictjson"
@@ -53,6 +54,8 @@ func Parse(file []byte) (Policy, error) {
 		switch {
 		case t.Name == "" || p[t.Name] != nil:
 			return nil, fmt.Errorf("caller %.70q: list each caller once, by the name in its certificate", t.Name)
+		case t.Name != strings.TrimSpace(t.Name):
+			return nil, fmt.Errorf("caller %.70q: remove the space around the name, which would match no certificate", t.Name)
 		case unknown >= 0:
 			return nil, fmt.Errorf(`caller %.70q: "may" takes %q, %q, %q and %q, and not %.20q`, t.Name, Status, Audit, Amend, Leases, t.May[unknown])
 		}
