@@ -33,6 +33,7 @@ Rows of older disks, and those written before the switch to rules 5, have no has
 ## What it costs
 
 The first old watch after a fill or a restart waits for a pass over the shard's trie, and so does each that goes further back. Other members answer meanwhile. That was not timed on a large shard.
+A first trial of the checks at each checkpoint and entry made `BenchmarkRun` 5 to 30% slower, on noisy cores.
 Each fetched version takes 32 more bytes, and a traced one has its two rows written again. A version that the copy has run saves one read.
 
 ## Each part is needed

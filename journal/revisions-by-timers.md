@@ -35,6 +35,11 @@ The last two include the deciding shard. We also dropped proofs of entries dated
 
 A leader with slow polls likewise delays its shards. So polls must bypass all queues. A retired councillor must run until the new list has started.
 
+## What the model showed
+
+It reproduced W3400 and W2940 under the old rules. Before any code was written, the new rules passed 4,000 random histories with drifting timers, rogues, restarts, wrong clocks, lost disks and changes of firms.
+Each of 35 switches that removes part of a rule was caught. The first draft of the design had been unsound in four ways, so change the model before a rule.
+
 ## What building it changed
 
 - A fresh snapshot names its polls by round and not by moment, since a timer that has stood still repeats moments.

@@ -63,6 +63,8 @@ That is 4.1% by the medians, and 12% in the worst pair. The p99s are too noisy t
 | `verify` of four archives with 828,000 versions in all | 3.3 s |
 | `history` of a key with ten versions, from four archives of ten million versions each | 0.08 to 0.11 s, and 0.33 s with no indexes |
 
+By arithmetic, a firm archives about 1.6 TB a day at a sustained peak.
+
 Those ten million were one real volume of 200,000, hard-linked fifty times, and all in the page cache. A lookup reads one bucket of each volume and only the files that have the key, so real ones should differ little. A cold disk, or a key with many thousands of versions, was not tried.
 
 Under puts and payments, one server was killed, one lost its disk, one its archive's directory for longer than the retention, and one had its archive deleted. No call failed, and the gaps were reported.

@@ -7,6 +7,35 @@
 A payment on three shards takes six steps and five carried receipts, each through three members: about 36 kB sent, and ten times a put's processor time.
 The profile is flat. On four servers, system calls took 17%, the reference 17%, decoding 16% (6% for receipts, 3% for bodies), signatures 9%, and reading the payer's amount 4%.
 
+## The count at 63a61d31
+
+The counts are of the real code in simulated time, with 24 servers, 2,000 shards and 13,000 payments a second. The starred rows are of four real servers on three shared cores, and noisy.
+"Many" is 8,000 to 32,000 accounts, or a million for the µs.
+
+|In all servers|A put|8 accounts|Many|Many, 240 servers|The client, 8 accounts|
+|---|--:|--:|--:|--:|--:|
+|Signatures made|0.15|0.45|0.45|4.4|0.15|
+|Signatures verified|1.7|13|14|73|3.4|
+|Hashes|117|1,605|1,678|1,603|139|
+|kB sent|3|36|41|40|15|
+|kB logged|4|62|56|53||
+|Entries|1|2.2|5.5|5.5||
+|Syncs|0.15|0.45|0.45|4.4||
+|Trie rows\*|2|11|19|||
+|µs\*|220|2,000|2,400 to 3,200||400|
+
+Batching shares signatures, syncs and a busy account's entries, but shrinks neither hashes nor bytes. By arithmetic, 25,000 payments a second on 32 cores that are 80% full allow 1 ms for each, with the client.
+A step costs about as much as a put, so only three would fit. That led to [one deciding shard](the-deciding-shard.md) and to [batches](batches-of-payments.md).
+
+Throwaway patches bounded four other savings:
+
+|Trial|Saving|
+|---|---|
+|Check each receipt once in each server|3%, since signatures are remembered already|
+|Check and log no receipts at all, which is unsafe|14 to 29%|
+|Drop all proofs and repeated decoding, in a batch of payments|18 to 41%|
+|Keep no records of transactions|None that short runs could measure|
+
 ## On 32 cores
 
 24 servers, 2,000 shards, a million accounts, `--rtt 2ms`, 12 s, in turns with 63a61d31. No balance was wrong. Every run filled the machine.
