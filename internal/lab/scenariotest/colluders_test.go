@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/audit"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/merkle"
@@ -117,4 +119,38 @@ func TestTrueResultsBesideAStandInAreAskedAboutAndForgotten(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The lie is the first state root of a new epoch. The receipt for the root before it is of the old epoch, and so convicts nobody.
+func TestAnAuditProvesThatTheFirstRootOfAnEpochIsFalse(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Wait(12 * second)
+		var lie epoch.Vouches
+		var excerpt *frame.Excerpt
+		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+			if replies, ok := f.(*frame.Replies); ok && replies.Replies[0].Vouches != nil {
+				lie = *replies.Replies[0].Vouches
+			} else if x, ok := f.(*frame.Excerpt); ok {
+				excerpt = x
+			}
+			return f
+		})
+		s.Kill(c)
+		for !lie.Agreed().HasResults() || !lie.Agreed().IsCheckpoint() {
+			s.put(alice, "k", "new")
+		}
+		s.Wait(second)
+		for seat := range lie {
+			if v := &lie[seat]; v.HasResults() {
+				v.Checkpoint.Root[0]++
+				v.NeedsNonce = false
+				v.By = s.sealAs(v.By.Seal.Server, &v.Vouch).Authenticator(0)
+			}
+		}
+		s.Send(bob, a, &frame.ExcerptAsk{Target: lie.Agreed()})
+		s.await("the ledger is supplied", second, func() bool { return excerpt != nil })
+		if proofs, err := audit.Replay(charter.NewChecker(s.Charter()), excerpt, lie.Agreed(), &lie, nil); len(proofs) != 2 {
+			s.Errorf("%d colluders are convicted: %v", len(proofs), err)
+		}
+	})
 }

@@ -100,8 +100,10 @@ func (m *Member) settle(f *epoch.Final) {
 	agreed := f.Vouches.Agreed()
 	m.srv.proof = f.Append(m.srv.proof[:0])
 	m.copy.Settle(store.Final{Point: agreed.Point, Checkpoint: agreed.Checkpoint, Proof: m.srv.proof})
-	if agreed.Point.Index == f.Epoch.Base.Index+1 { // see lastServed
-		m.copy.KeepNewestFinal()
+	// An epoch's first receipt shows that it has served (see lastServed). It also names the state root from which
+	// the members began. A proof that their next root is false must start from one that they signed in this epoch.
+	if agreed.Point.Index == f.Epoch.Base.Index+1 {
+		m.copy.PinNewestFinal()
 	}
 	if m.copy.Final().Point == agreed.Point {
 		m.receipt = f

@@ -42,7 +42,8 @@ func (w *Witness) Defend(from transport.Peer, d evidence.Demand) {
 	}})
 }
 
-// startsBefore returns the last few receipts, up to an index, from whose checkpoints a vouch's entry may be replayed, newest first. The zero one is the empty state.
+// startsBefore returns the last few receipts, up to an index, from whose checkpoints a vouch's entry may be replayed, newest first.
+// Each is the last for its checkpoint. The zero one is the empty state.
 func (w *Witness) startsBefore(c *store.Copy, v *epoch.Vouch, last uint64) (starts []store.Final) {
 	const few = 3
 	f, ok := store.Final{}, v.HasRun() || v.Claim != nil
@@ -55,6 +56,7 @@ func (w *Witness) startsBefore(c *store.Copy, v *epoch.Vouch, last uint64) (star
 		f, ok = c.FinalAfter(v.Point.Index - evidence.MaxEntries - 1)
 	}
 	for ; ok && f.Index <= last && f.Checkpoint.Index < end && f.Checkpoint.Index <= shared; f, ok = c.FinalAfter(f.Index) {
+		starts = slices.DeleteFunc(starts, func(earlier store.Final) bool { return earlier.Checkpoint == f.Checkpoint })
 		starts = append(starts[max(0, len(starts)+1-few):], f)
 	}
 	slices.Reverse(starts)

@@ -29,7 +29,7 @@ func (f *Final) read(r *wire.Reader) {
 // A mark names the highest Final of a stretch. The zero mark says that there is none.
 type mark struct {
 	index, checkpoint uint64
-	isFirst           bool // for its checkpoint, so it stays when a higher one comes
+	isFirst           bool // for its checkpoint or its epoch, so it stays when a higher one comes
 }
 
 func (m *mark) append(b []byte) []byte {
@@ -80,6 +80,16 @@ func (c *Copy) addsNothing(f *Final) bool {
 func (c *Copy) KeepNewestFinal() {
 	if c.final.Index > newestMark(c.line).index {
 		c.keepFinal(&c.final)
+	}
+}
+
+// PinNewestFinal keeps the newest Final until the ledger is truncated beyond it, like the first for a checkpoint.
+func (c *Copy) PinNewestFinal() {
+	c.KeepNewestFinal()
+	if m := &c.top().settled; m.index != 0 && m.index == c.final.Index && !m.isFirst {
+		m.isFirst = true
+		c.keepUntilTruncated(m.index)
+		c.touch()
 	}
 }
 
