@@ -153,8 +153,9 @@ func TestATrueRecordFromAFalseLedgerIsProven(t *testing.T) {
 }
 
 // A1203. The transaction is aborted, so it leaves no version that would give the answer away.
+// A client hands in a doubted answer after two seconds, so the ledger must be kept for longer than that.
 func TestAnAnswerDespiteAPendingTransactionIsProven(t *testing.T) {
-	playPayments(t, func(s *scene) {
+	playPaymentsKeptFor(t, 10*second, func(s *scene) {
 		s.Wait(second)
 		s.onAccount(get(debtor), 2)
 		s.Order(rogue.AnswerDespiteLock)

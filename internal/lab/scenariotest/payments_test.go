@@ -31,11 +31,13 @@ var (
 )
 
 // playPayments runs a script on two shards with an account each. The debtor's leader takes orders.
-func playPayments(t *testing.T, script func(*scene)) {
+func playPayments(t *testing.T, script func(*scene)) { playPaymentsKeptFor(t, second, script) }
+
+func playPaymentsKeptFor(t *testing.T, retention time.Duration, script func(*scene)) {
 	t.Parallel()
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
-			s := &scene{T: t, Stage: sim.NewStage(seed, sim.Setting{Shards: 2, Rogue: debtorsLeader, Retention: second}, sim.Options{})}
+			s := &scene{T: t, Stage: sim.NewStage(seed, sim.Setting{Shards: 2, Rogue: debtorsLeader, Retention: retention}, sim.Options{})}
 			s.Wait(2 * second)
 			s.mustCommit(session.Txn{Then: []session.Action{
 				{Kind: reference.Put, Key: []byte(debtor), Value: []byte("10000")}, {Kind: reference.Put, Key: []byte(creditor), Value: []byte("0")},
