@@ -195,6 +195,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Accountability and security (A)
 
+- [bug-a4100-first-root-of-an-epoch.md](bug-a4100-first-root-of-an-epoch.md): two colluders' first false state root in a new epoch convicted nobody.
 - [bug-a2763-a-proven-claimer-keeps-its-seat.md](bug-a2763-a-proven-claimer-keeps-its-seat.md): an older program cannot read the proof of a false claim. Ended with service beside one.
 - [bug-a2078-fork-in-a-partition.md](bug-a2078-fork-in-a-partition.md): the lab's rogue lost one side of its fork in a partition, so nobody had seen a fork.
 - [bug-a2431-audit-drops-its-challenge.md](bug-a2431-audit-drops-its-challenge.md): an audit that has a challenge asks for no history.
