@@ -157,7 +157,12 @@ func (t *terms) firmNamed(name string) (Firm, bool) {
 // longest matching prefix decides, and a key that matches none is open to all.
 // Whoever is not an active client may do nothing, and none may write another firm's leases.
 func (c *Charter) May(client ID, right Right, key []byte) bool {
-	if !c.IsActiveClient(client) || right != Read && c.isAnothersLease(client, key) {
+	return c.RulesGrant(client, right, key) && (right == Read || !c.isAnothersLease(client, key))
+}
+
+// RulesGrant is May by the access rules alone, which know nothing of the keys that are reserved for leases.
+func (c *Charter) RulesGrant(client ID, right Right, key []byte) bool {
+	if !c.IsActiveClient(client) {
 		return false
 	}
 	for _, n := range slices.Backward(c.access.lengths) {

@@ -21,6 +21,9 @@ func IsLeaseKey(key []byte) bool {
 	return bytes.HasPrefix(key, []byte(LeasesPrefix)) && bytes.Contains(key, []byte(leasesTag))
 }
 
+// IsLeaseRecord reports whether a key belongs to some firm's leases. An account of balanced books never does.
+func (c *Charter) IsLeaseRecord(key []byte) bool { return IsLeaseKey(key) && !c.IsInBooks(key) }
+
 // isAnothersLease reports whether a key is among the leases, and not those of a client's firm. From the fifth rules on, no access rule lets it write there.
 func (c *Charter) isAnothersLease(client ID, key []byte) bool {
 	return IsLeaseKey(key) && c.Rules() >= FifthRules && !bytes.HasPrefix(key, []byte(c.LeasesOf(c.Member(client).Firm)))

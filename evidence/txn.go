@@ -233,6 +233,12 @@ func describeVerdict(t *reference.Txn, v *reference.Verdict) string {
 }
 
 func describeStep(s *reference.Step) string {
+	if f := s.Fence; f != nil && len(f.Spans) == 0 {
+		return "the lifting of a fence"
+	} else if f != nil {
+		spans := describeFew(len(f.Spans), func(i int) string { return fmt.Sprintf("%.100q to %.100q", f.Spans[i].From, f.Spans[i].To) })
+		return fmt.Sprintf("a fence against new keys through revision %d (%s)", uint64(f.Until), spans)
+	}
 	if s.Txn == nil {
 		return "a report of how far shards are settled"
 	}

@@ -1,6 +1,6 @@
 # etcd's leases, locks and elections
 
-> **Current.**
+> **Partly superseded** by [fences.md](fences.md): a delete of a range is now atomic.
 
 `etcdctl lock` and `concurrency.NewSession` were `Unimplemented`, so no firm could elect one active worker. `del --prefix` was too.
 

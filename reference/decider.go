@@ -42,9 +42,12 @@ func (t *Txn) usualDecidingKey() []byte {
 	return t.If[0].Key
 }
 
-// Highest returns the highest time that a step may make its shard take: the transaction's birth, or a stamp or a revision in a receipt.
+// Highest returns the highest time that a step may make its shard take: a fence's beginning, the transaction's birth, or a stamp or a revision in a receipt.
 // Nothing above the deadline is ever taken. It is 0 for nil.
 func (s *Step) Highest(c *charter.Checker, notary Notary) Time {
+	if s != nil && s.Fence != nil {
+		return s.Fence.From
+	}
 	if s == nil || s.Txn == nil {
 		return 0
 	}

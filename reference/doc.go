@@ -27,7 +27,8 @@
 //	txn        = 'T' client nonce[16] time deadline manner [birth, deciding key, [seniority]: from rules 5 on] [list of consents] idempotency, list of (key field relation number), list of actions
 //	consent    = 'C' client for terms[32] era expires nonce[16] signature[64]
 //	own        = 'A' client time nonce[16] action             the id is the Merkle root over txn and each action's own
-//	step       = shard (0 | 1 txn signature) prepare, list of the actions that have values, list of (result proof)
+//	step       = shard (0 | 1 txn signature | 2 fence signature) prepare, list of the actions that have values, list of (result proof)
+//	fence      = client nonce[16] from until, list of (from bound)    what is signed is the Merkle leaf of 'F' and this
 //	added      = contested, list of amounts
 //	verdict    = state cause revision else (fault action) (fault action)
 //	part       = own path signature, list of shards, an op for each [sum's digest, size: an add]    in a version, for the request
@@ -45,12 +46,13 @@
 //
 // All state is in one trie. The first nibble of an item's key is its kind:
 //
-//	0 the header    point clock charter hash[32] era link (first, next and oldest of the queue) [oldest proposal, and the same of kind 10 [leapt [opened [restored [inherited]]]]]
+//	0 the header    point clock charter hash[32] era link (first, next and oldest of the queue) [oldest proposal, and the same of kind 10 [leapt [opened [restored [inherited [fences]]]]]]
 //	  the horizon   values versions since late earlier turned: from the fourth rules on, under the key that begins with the byte 1 (expiry.go)
 //	  reservations  rank id deadline firm keys, for each: under the fourth rules, under the key that begins with the byte 2 (reservations.go)
 //	  the visits    first next leapt: likewise, with the byte 3
 //	  the age       age txns memos sessions values versions forgotten: from the fifth rules on, with the byte 4 (age.go)
 //	  milestones    age clock, for each, less those of the one before: likewise, with the byte 5
+//	  fences        fence awaited, for each: likewise, with the byte 6 (fence.go)
 //	  running       the running hash of all versions[32]: likewise, with the byte 15 (running.go)
 //	1 a record      record [mode holders settled [awaited until]: if it is locked]
 //	2 a session     done next swept [latest: if it began under rules 4]
@@ -76,4 +78,5 @@
 // A [Txn] commits in two phases, and nobody need trust its coordinator: each participant votes (prepare.go), and one of them works out
 // the outcome from all their receipts, whoever brings them (decider.go). Before rules 5 each did so for itself (commit.go).
 // One that meets a lock waits for it (awaited.go). Adds share a key, and become versions in order of revision (adds.go).
+// One that deletes a range does so behind a fence, which keeps new keys out (fence.go).
 package reference

@@ -28,6 +28,8 @@ type header struct {
 	restored uint64
 	// inherited is the highest revision that may have come from another source of time than the present one (floors.go). It is left out while it is 0.
 	inherited Time
+	// fences counts those in the state (fence.go), so that no write looks for them in vain. It is left out while it is 0.
+	fences uint64
 }
 
 // noTime is the time of an entry whose leader does not know the union's time.
@@ -39,7 +41,7 @@ func (h *header) append(b []byte) []byte {
 	b = wire.AppendUint(h.point.Append(b), h.clock)
 	b = append(wire.AppendCount(b, h.charter), h.charterHash[:]...)
 	b = h.newest.Append(wire.AppendCount(b, h.era))
-	tail := []uint64{uint64(h.leapt), uint64(h.eraOpened), h.restored, uint64(h.inherited)}
+	tail := []uint64{uint64(h.leapt), uint64(h.eraOpened), h.restored, uint64(h.inherited), h.fences}
 	for len(tail) > 0 && tail[len(tail)-1] == 0 {
 		tail = tail[:len(tail)-1]
 	}
@@ -72,6 +74,9 @@ func (h *header) read(r *wire.Reader) {
 	}
 	if len(r.Rest()) > 0 {
 		h.inherited = Time(r.UintBelow(EndOfTime))
+	}
+	if len(r.Rest()) > 0 {
+		h.fences = r.UintBelow(maxNumber)
 	}
 }
 

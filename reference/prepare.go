@@ -37,6 +37,9 @@ func (m *Machine) prepare(t *turn) Status {
 	case against.Cause != CauseNone:
 		t.Verdict, t.State = against, Aborted
 		return OK
+	case m.holdTxnAtFence(t): // if it waited, it would keep its other shards unsettled, for which the fence's client waits
+		t.Verdict = Verdict{State: Aborted, Cause: CauseConflict}
+		return OK
 	}
 	if m.awaitsBranch(t) {
 		t.refuseLargeGets()

@@ -64,7 +64,7 @@ func (q *Query) Equal(other *Query) bool {
 
 // Append appends the query's encoding.
 func (q *Query) Append(b []byte) []byte {
-	b = wire.AppendList(b, q.Spans, func(s *Span, b []byte) []byte { return AppendBound(wire.AppendBytes(b, []byte(s.From)), s.To) })
+	b = wire.AppendList(b, q.Spans, (*Span).append)
 	pick := byte(pickNewest)
 	if q.Changes {
 		pick = pickChanges
@@ -78,8 +78,8 @@ func (q *Query) Append(b []byte) []byte {
 func (q *Query) Read(r *wire.Reader) {
 	size, end := len(r.Rest()), ""
 	q.Spans = wire.ReadList(r, MaxQuery, func(s *Span, r *wire.Reader) {
-		if *s = (Span{string(r.Bytes(MaxBound)), ReadBound(r)}); s.From < end || s.From >= s.To {
-			r.Fail("spans that are empty or out of order")
+		if s.read(r); s.From < end {
+			r.Fail("spans that are out of order")
 		}
 		end = s.To
 	})
@@ -88,6 +88,14 @@ func (q *Query) Read(r *wire.Reader) {
 	q.Changes, q.Live = pick == pickChanges, pick == pickLive
 	if size-len(r.Rest()) > MaxQuery || q.After > q.Through {
 		r.Fail("a query that is too large, or ends before it begins")
+	}
+}
+
+func (s *Span) append(b []byte) []byte { return AppendBound(wire.AppendBytes(b, []byte(s.From)), s.To) }
+
+func (s *Span) read(r *wire.Reader) {
+	if *s = (Span{string(r.Bytes(MaxBound)), ReadBound(r)}); s.From >= s.To {
+		r.Fail("an empty span")
 	}
 }
 

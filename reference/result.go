@@ -22,7 +22,7 @@ const (
 	Busy       // the entry had no room for it, or its era has not begun; send it again
 	Unsigned   // no client of the ledger's charter has signed this copy; send it again
 	WrongShard // the key belongs to another shard
-	Locked     // a transaction holds a key that it needs; the leader orders it again when that has ended
+	Locked     // a transaction holds a key that it needs, or a fence does; the leader orders it again when that has ended
 	Unheeded   // it would change nothing, and its client has begun too many sessions with such writes; the outcome is unknown
 )
 

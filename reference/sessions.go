@@ -62,7 +62,7 @@ func (m *Machine) once(w write) decision {
 		return decision{status: OldEra}
 	case w.Era > m.header.era:
 		return decision{status: Busy}
-	case m.mustWait(w):
+	case m.mustWait(w), w.Op == Put && m.holdAtFence(w.Key):
 		return decision{status: Locked}
 	}
 	if s.isNew() && !m.admitSession(w) {

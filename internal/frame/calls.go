@@ -133,6 +133,10 @@ func checkStep(c *charter.Checker, s *reference.Step) error {
 		return charter.ErrEarly
 	case s.Txn != nil && !s.Txn.Check(c):
 		return errors.New("a transaction that its client has not signed")
+	case s.Fence != nil && (c.Charter().Member(s.Fence.Client) == nil || c.Charter().Rules() < charter.FifthRules):
+		return charter.ErrEarly
+	case s.Fence != nil && !s.Fence.Counts(c):
+		return errors.New("a fence that its client has not signed")
 	}
 	for i := range s.Receipts {
 		if err := s.Receipts[i].Check(c, epoch.Notarize); err != nil && !errors.Is(err, epoch.ErrRetired) {

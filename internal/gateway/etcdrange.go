@@ -13,7 +13,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/front"
-	"quayside.example/ledgerwatch/internal/gateway/lease"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -47,7 +46,7 @@ func keyValue(r *client.Record) *mvccpb.KeyValue {
 }
 
 // hides reports whether etcd's listings and watches leave a key out, as etcd has no keys for its leases. Those over HTTP show it.
-func (g *Gateway) hides(key []byte) bool { return lease.IsRecord(g.charter(), key) }
+func (g *Gateway) hides(key []byte) bool { return g.charter().IsLeaseRecord(key) }
 
 func hasFilter(q *pb.RangeRequest) bool {
 	return q.MinModRevision != 0 || q.MaxModRevision != 0 || q.MinCreateRevision != 0 || q.MaxCreateRevision != 0
@@ -91,10 +90,7 @@ func (r *rpc) list(q *pb.RangeRequest) error {
 }
 
 // gather reads pages until it has the response. Any order but that of keys needs them all, as does a count.
-func (r *rpc) gather(q *pb.RangeRequest) (*pb.RangeResponse, *Problem) { return r.gatherBut(q, nil) }
-
-// gatherBut takes some keys to be absent.
-func (r *rpc) gatherBut(q *pb.RangeRequest, absent map[string]bool) (*pb.RangeResponse, *Problem) {
+func (r *rpc) gather(q *pb.RangeRequest) (*pb.RangeResponse, *Problem) {
 	isInOrder := q.SortTarget == pb.RangeRequest_KEY && q.SortOrder != pb.RangeRequest_DESCEND
 	wanted := client.Range{
 		Span: spanOf(q.Key, q.RangeEnd), Revision: uint64(max(q.Revision, 0)),
@@ -103,7 +99,7 @@ func (r *rpc) gatherBut(q *pb.RangeRequest, absent map[string]bool) (*pb.RangeRe
 	stopsAtLimit := isInOrder && q.Limit > 0 && !q.CountOnly && !hasFilter(q)
 	response := new(pb.RangeResponse)
 	held, reserved, spare := 0, 0, 0
-	if leases := reference.Prefix([]byte(charter.LeasesPrefix)); len(absent) > 0 || wanted.Span.From < leases.To && leases.From < wanted.Span.To {
+	if leases := reference.Prefix([]byte(charter.LeasesPrefix)); wanted.Span.From < leases.To && leases.From < wanted.Span.To {
 		spare = 1 // a page's "more" may be only hidden records, so it takes a record over the limit to tell
 	}
 	defer func() { r.Release(max(0, reserved-held)) }() // a Txn gathers many
@@ -120,7 +116,7 @@ func (r *rpc) gatherBut(q *pb.RangeRequest, absent map[string]bool) (*pb.RangeRe
 			return nil, problem
 		}
 		all := len(page.Records)
-		if page.Records = slices.DeleteFunc(page.Records, func(record client.Record) bool { return r.hides(record.Key) || absent[string(record.Key)] }); len(page.Records) < all {
+		if page.Records = slices.DeleteFunc(page.Records, func(record client.Record) bool { return r.hides(record.Key) }); len(page.Records) < all {
 			spare = client.MaxLimit
 		}
 		if held = addPage(response, q, page.Listing, isInOrder); held > maxRangeBytes {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,6 +18,7 @@ import (
 
 // No shard knows of leases, or takes a range in a transaction. For a Txn with either, the gateway reads the compared keys and picks the branch.
 // It then commits that branch on the condition that they are unchanged, or begins again. Ranges are read afterwards, at the commit's revision.
+// A range that it deletes is listed beforehand, behind a fence that keeps new keys out until the commit.
 
 var (
 	errManyKeys = Invalid.Because("nothing was deleted, as one call writes at most %d keys: `ledgerwatch clear` deletes a prefix in batches", client.MaxTxnKeys)
@@ -26,7 +28,7 @@ var (
 func needsSteps(q *pb.TxnRequest) bool {
 	needs := func(op *pb.RequestOp) bool {
 		get := op.GetRequestRange()
-		return get != nil && (len(get.RangeEnd) > 0 || hasFilter(get)) || len(op.GetRequestDeleteRange().GetRangeEnd()) > 0 || putNeedsSteps(op.GetRequestPut())
+		return get != nil && (len(get.RangeEnd) > 0 || hasFilter(get)) || deletesRange(op) || putNeedsSteps(op.GetRequestPut())
 	}
 	asksLease := func(c *pb.Compare) bool { return c.Target == pb.Compare_LEASE }
 	return slices.ContainsFunc(q.Success, needs) || slices.ContainsFunc(q.Failure, needs) || slices.ContainsFunc(q.Compare, asksLease)
@@ -99,7 +101,7 @@ func (r *rpc) transactInSteps(q *pb.TxnRequest, reply func(*pb.TxnResponse) prot
 	return r.inSteps(func(ctx context.Context) (proto.Message, error) {
 		var p *plan
 		err := lease.Retry(ctx, func() (bool, error) {
-			p = &plan{rpc: r, leased: map[lease.ID][][]byte{}, missed: map[string]int{}}
+			p = &plan{rpc: r}
 			return p.attempt(ctx, q)
 		})
 		if err != nil {
@@ -110,7 +112,7 @@ func (r *rpc) transactInSteps(q *pb.TxnRequest, reply func(*pb.TxnResponse) prot
 		case err == nil:
 			return reply(response), nil
 		case p.txn.Writes():
-			return nil, Unknown.Because("outcome unknown only in part: the Txn has applied at revision %d, but its ranges could not be finished (%v)", p.revision, err)
+			return nil, Unknown.Because("outcome unknown only in part: the Txn has applied at revision %d, but its ranges could not be read (%v)", p.revision, err)
 		}
 		return nil, err
 	})
@@ -128,7 +130,6 @@ type plan struct {
 
 	revision uint64 // of the commit, and until then of any listing
 	effects  []client.Effect
-	missed   map[string]int // keys that came between a range's listing and the commit, each with the request that has deleted it since, or -1
 }
 
 // attempt reports whether the branch that it picked has been committed.
@@ -136,7 +137,63 @@ func (p *plan) attempt(ctx context.Context, q *pb.TxnRequest) (isDone bool, err 
 	if p.succeeded, err = p.judge(ctx, q.Compare); err != nil {
 		return false, err
 	}
-	p.branch, p.starts, p.past = branchOf(q, p.succeeded), []int{0}, map[int]*pb.RangeResponse{}
+	p.branch = branchOf(q, p.succeeded)
+	judged := p.txn
+	if err := p.draft(ctx, judged); err != nil {
+		return false, err
+	}
+	spans := deletedSpans(p.branch)
+	if len(spans) == 0 || p.isEmpty() {
+		return p.commit(p.txn)
+	}
+	// That draft has shown that the ranges' shards serve, and that the keys are few enough. Only now is it worth holding up others' writes.
+	isDone, err = p.commitBehindFence(ctx, judged, spans)
+	if errors.Is(err, client.ErrFenceEnded) || errors.Is(err, errFenceEnded) {
+		return false, nil
+	}
+	return isDone, err
+}
+
+// commitBehindFence drafts the transaction again, and commits it, while no key can be created in some spans.
+func (p *plan) commitBehindFence(ctx context.Context, judged client.Txn, spans []reference.Span) (isDone bool, err error) {
+	fence, err := p.client.RaiseFence(ctx, spans...)
+	if err != nil {
+		return false, err
+	}
+	p.revision = fence.Revision
+	if err := p.draft(ctx, judged); err != nil {
+		p.client.LiftFence(fence, 0)
+		return false, err
+	}
+	if isDone, err = p.commit(fence.Guard(p.txn)); isDone {
+		p.client.LiftFence(fence, p.revision)
+	} else if err == nil || hasHadNoEffect(err) {
+		p.client.LiftFence(fence, 0)
+	}
+	return isDone, err
+}
+
+func hasHadNoEffect(err error) bool {
+	problem, isProblem := errors.AsType[*Problem](err)
+	return isProblem && slices.Contains([]Outcome{Refused, Denied, Invalid}, problem.Outcome)
+}
+
+func deletesRange(op *pb.RequestOp) bool { return len(op.GetRequestDeleteRange().GetRangeEnd()) > 0 }
+
+// deletedSpans returns the ranges that a branch deletes, but for any in which no key can lie.
+func deletedSpans(branch []*pb.RequestOp) (spans []reference.Span) {
+	for _, op := range branch {
+		q := op.GetRequestDeleteRange()
+		if span := spanOf(q.GetKey(), q.GetRangeEnd()); deletesRange(op) && span.From < span.To {
+			spans = append(spans, span)
+		}
+	}
+	return spans
+}
+
+// draft makes the branch's transaction out of one that has only its comparisons.
+func (p *plan) draft(ctx context.Context, judged client.Txn) (err error) {
+	p.txn, p.leased, p.starts, p.past = judged, map[lease.ID][][]byte{}, []int{0}, map[int]*pb.RangeResponse{}
 	for i, op := range p.branch {
 		switch {
 		case op.GetRequestRange() != nil:
@@ -147,18 +204,26 @@ func (p *plan) attempt(ctx context.Context, q *pb.TxnRequest) (isDone bool, err 
 			err = p.addDelete(op.GetRequestDeleteRange())
 		}
 		if p.starts = append(p.starts, len(p.txn.Then)); err != nil {
-			return false, err
+			return err
 		}
 	}
 	for id, keys := range p.leased {
 		if err := p.leases.Attach(ctx, &p.txn, id, keys); err != nil {
-			return false, err
+			return err
 		}
 	}
-	if len(p.txn.If)+len(p.txn.Then) == 0 {
+	return nil
+}
+
+// isEmpty reports whether there is nothing to commit. The Txn then happens at its listings' revision.
+func (p *plan) isEmpty() bool { return len(p.txn.If)+len(p.txn.Then) == 0 }
+
+// commit reports whether the transaction's comparisons have held.
+func (p *plan) commit(txn client.Txn) (isDone bool, err error) {
+	if p.isEmpty() {
 		return true, nil
 	}
-	result, err := callersWriter{&p.call}.Commit(p.txn)
+	result, err := callersWriter{&p.call}.Commit(txn)
 	if err != nil || result.Branch != client.Then {
 		return false, err
 	}
@@ -277,64 +342,46 @@ func (p *plan) addDelete(q *pb.DeleteRangeRequest) error {
 	return nil
 }
 
-// respond finishes the committed branch's deletes of ranges, and then answers its other requests.
+// respond answers the requests of a branch that has been committed.
 func (p *plan) respond() (*pb.TxnResponse, error) {
 	response := &pb.TxnResponse{Succeeded: p.succeeded, Responses: make([]*pb.ResponseOp, len(p.branch))}
 	for i, op := range p.branch {
-		if q := op.GetRequestDeleteRange(); len(q.GetRangeEnd()) > 0 {
-			deleted := &pb.DeleteRangeResponse{Header: p.header(p.revision)}
-			countDeleted(deleted, p.txn.Then[p.starts[i]:p.starts[i+1]], p.effects[p.starts[i]:p.starts[i+1]])
-			if err := p.deleteMissed(i, deleted); err != nil {
-				return nil, err
-			}
-			response.Responses[i] = &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: deleted}}
-		}
-	}
-	for i, op := range p.branch {
 		effects := p.effects[p.starts[i]:p.starts[i+1]]
-		switch get := op.GetRequestRange(); {
-		case response.Responses[i] != nil:
-		case isListed(get):
+		switch {
+		case deletesRange(op):
+			deleted := &pb.DeleteRangeResponse{Header: p.header(p.revision)}
+			countDeleted(deleted, p.txn.Then[p.starts[i]:p.starts[i+1]], effects)
+			response.Responses[i] = &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: deleted}}
+		case isListed(op.GetRequestRange()):
 			got, err := p.listAtCommit(i)
 			if err != nil {
 				return nil, err
 			}
 			response.Responses[i] = &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: got}}
-		case get != nil && p.absentFor(i)[string(get.Key)]:
-			response.Responses[i] = p.responseOp(op, p.revision, client.Effect{}, client.Effect{})
 		case showsPrevious(op):
 			response.Responses[i] = p.responseOp(op, p.revision, effects[0], effects[1])
 		default:
 			response.Responses[i] = p.responseOp(op, p.revision, client.Effect{}, effects[0])
 		}
 	}
-	response.Header = p.header(p.revision)
-	return response, nil
-}
-
-// absentFor returns the missed keys that a get must not show: those that an earlier request has deleted, and those that came after the Txn.
-// Otherwise two programs that each get a range and delete it could both take one key.
-func (p *plan) absentFor(number int) map[string]bool {
-	absent := map[string]bool{}
-	for key, deletedBy := range p.missed {
-		if deletedBy < number {
-			absent[key] = true
-		}
+	var newestPast uint64 // for a Txn that only reads the past
+	for _, got := range p.past {
+		newestPast = max(newestPast, uint64(got.Header.Revision))
 	}
-	return absent
+	response.Header = p.header(cmp.Or(p.revision, newestPast))
+	return response, nil
 }
 
 // listAtCommit reads a range as a request of the branch would have found it. No other write has the commit's revision.
 func (p *plan) listAtCommit(number int) (*pb.RangeResponse, error) {
 	if got := p.past[number]; got != nil {
-		p.revision = cmp.Or(p.revision, uint64(got.Header.Revision))
 		return got, nil
 	}
 	q := proto.CloneOf(p.branch[number].GetRequestRange())
 	if q.Revision = int64(p.revision); p.txn.Writes() && writesIn(p.branch[number+1:], spanOf(q.Key, q.RangeEnd)) {
 		q.Revision--
 	}
-	got, problem := p.gatherBut(q, p.absentFor(number))
+	got, problem := p.gather(q)
 	if problem != nil {
 		return nil, problem
 	}
@@ -353,33 +400,4 @@ func countDeleted(response *pb.DeleteRangeResponse, actions []client.Action, eff
 			response.Deleted++
 		}
 	}
-}
-
-// deleteMissed deletes the keys that were created between a range's listing and the commit. One that has been written since stays, as that write follows the delete.
-func (p *plan) deleteMissed(number int, response *pb.DeleteRangeResponse) error {
-	q := p.branch[number].GetRequestDeleteRange()
-	if len(p.txn.If)+len(p.txn.Then) == 0 { // nothing was committed, so the Txn happened at the listing
-		return nil
-	}
-	missed, problem := p.gather(&pb.RangeRequest{Key: q.Key, RangeEnd: q.RangeEnd, Revision: int64(p.revision), KeysOnly: true})
-	if problem != nil {
-		return problem
-	}
-	for _, kv := range missed.Kvs {
-		if _, isSettled := p.missed[string(kv.Key)]; isSettled { // by an earlier range
-			continue
-		}
-		late := plan{txn: client.Txn{If: []client.Compare{lease.Unchanged(kv.Key, uint64(kv.ModRevision))}}}
-		late.add(client.Action{Kind: client.Delete, Key: kv.Key}, q.PrevKv)
-		result, err := callersWriter{&p.call}.Commit(late.txn)
-		if err != nil {
-			return Unknown.Because("outcome unknown: %q was created while its range was being deleted, and may be left (%v)", kv.Key, err)
-		}
-		if p.missed[string(kv.Key)] = -1; result.Branch == client.Then {
-			p.missed[string(kv.Key)] = number
-			countDeleted(response, late.txn.Then, result.Effects)
-			response.Header = p.header(result.Revision)
-		}
-	}
-	return nil
 }

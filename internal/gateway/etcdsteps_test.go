@@ -1,11 +1,16 @@
 package gateway_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
 
 	etcd "go.etcd.io/etcd/client/v3"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // Two programs drain a queue while a third fills it.
@@ -46,5 +51,76 @@ func TestGetsBesideADeleteOfARangeShowWhatItDeletesAndNothingAfterIt(t *testing.
 	close(filled)
 	if draining.Wait(); len(taken) != jobs {
 		t.Errorf("%d of %d jobs were taken", len(taken), jobs)
+	}
+}
+
+// Another firm creates keys by single writes and by transactions, while a program deletes their prefix again and again.
+func TestADeleteOfARangeTakesAllItsKeysAtOneRevision(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 4)
+	for _, prefix := range []string{"everywhere/", "{one shard}/"} {
+		ctx, c, other := t.Context(), dial(t, g, nil), u.Client("c2")
+		const creators, keysOfEach = 4, 30 // so never too many for one delete
+		var creating sync.WaitGroup
+		for creator := range creators {
+			creating.Go(func() {
+				for i := range keysOfEach {
+					put := client.Action{Kind: client.Put, Key: fmt.Append(nil, prefix, creator, "/", i)}
+					if creator%2 == 0 {
+						must(other.Put(ctx, put.Key, nil))
+					} else {
+						must(other.Txn(ctx, client.Txn{Then: []client.Action{{Kind: client.Put, Key: fmt.Append(nil, "beside/", creator, i)}, put}}))
+					}
+				}
+			})
+		}
+		var answers []*etcd.DeleteResponse
+		for left := int64(creators * keysOfEach); left > 0; left -= answers[len(answers)-1].Deleted {
+			answers = append(answers, must(c.Delete(ctx, prefix, etcd.WithPrefix())))
+		}
+		creating.Wait()
+		keysAt := func(revision int64) int64 {
+			return must(c.Get(ctx, prefix, etcd.WithPrefix(), etcd.WithRev(revision), etcd.WithCountOnly())).Count
+		}
+		for _, a := range answers {
+			if at := a.Header.Revision; keysAt(at) > 0 || a.Deleted > 0 && keysAt(at-1) != a.Deleted {
+				t.Errorf("%d keys of %s were deleted at revision %d, but it had %d just before, and %d then", a.Deleted, prefix, at, keysAt(at-1), keysAt(at))
+			}
+		}
+	}
+}
+
+// The fence's client stalls, and the shard's leader dies.
+func TestOnceAKeyHasPassedAFenceItsDeleteIsRefused(t *testing.T) {
+	t.Parallel()
+	u, _ := serving(t, 1)
+	ctx, deleter, other := t.Context(), u.Client("c5"), u.Client("c2")
+	must(other.Put(ctx, []byte("q/old"), nil))
+	var fence *client.Fence
+	eventually(t, "the fence is raised", func() bool {
+		var err error
+		fence, err = deleter.RaiseFence(ctx, reference.Prefix([]byte("q/")))
+		return err == nil
+	})
+	u.Stop(u.member(0))
+	patient, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	must(other.Put(patient, []byte("q/new"), nil))
+	_, err := deleter.Txn(patient, fence.Guard(client.Txn{Then: []client.Action{{Kind: client.Delete, Key: []byte("q/old")}}}))
+	if !errors.Is(err, client.ErrFenceEnded) || !must(other.Get(patient, []byte("q/old"))).Found {
+		t.Errorf("the delete should be refused, and has %v", err)
+	}
+}
+
+func TestAGetOfThePastDoesNotDateTheOtherGetsOfItsTxn(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 4)
+	ctx, c := t.Context(), dial(t, g, nil)
+	past := must(c.Put(ctx, "a/1", "")).Header.Revision
+	newest := must(c.Put(ctx, "a/2", "")).Header.Revision
+	got := must(c.Txn(ctx).Then(etcd.OpGet("a/", etcd.WithPrefix(), etcd.WithRev(past)), etcd.OpGet("a/", etcd.WithPrefix())).Commit())
+	then, now := got.Responses[0].GetResponseRange().Count, got.Responses[1].GetResponseRange().Count
+	if then != 1 || now != 2 || got.Header.Revision < newest {
+		t.Errorf("it finds %d keys in the past and %d now, at revision %d; the second was put at %d", then, now, got.Header.Revision, newest)
 	}
 }

@@ -70,6 +70,10 @@ func (p *snapshot) cancel() {
 }
 
 func (p *snapshot) readAt(revision uint64) {
+	if p.txn.outlastsFence(reference.Time(revision)) {
+		p.fail(ErrFenceEnded)
+		return
+	}
 	keys := slices.CompactFunc(slices.SortedFunc(p.txn.Keys, bytes.Compare), bytes.Equal)
 	pages := make([]evidence.KeyPage, len(keys))
 	p.at, p.receipt, p.awaited = revision, evidence.Snapshot{Keys: pages}, len(keys)

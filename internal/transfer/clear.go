@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/internal/gateway/lease"
 )
 
 // A transaction has room to compare and delete this many keys, or these bytes of keys.
@@ -26,7 +25,7 @@ type Cleared struct {
 func (g *Gateway) Clear(ctx context.Context, prefix []byte) (c Cleared, limits string, err error) {
 	var listed, deleted atomic.Int64
 	limits, err = g.List(ctx, &Listing{Prefix: prefix}, func(records []gateway.Record) error {
-		records = slices.DeleteFunc(slices.Clone(records), func(r gateway.Record) bool { return lease.IsRecord(g.charter(), r.Key()) })
+		records = slices.DeleteFunc(slices.Clone(records), func(r gateway.Record) bool { return g.charter().IsLeaseRecord(r.Key()) })
 		listed.Add(int64(len(records)))
 		batches := inBatches(records)
 		return each(ctx, len(batches), g.Parallel, func(ctx context.Context, i int) error { return g.deleteBatch(ctx, batches[i], &deleted) })

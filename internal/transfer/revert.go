@@ -16,7 +16,6 @@ import (
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/gateway/front"
-	"quayside.example/ledgerwatch/internal/gateway/lease"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -188,7 +187,7 @@ func (p *planner) want(key, value []byte) {
 
 // add leaves out the records of leases. To delete one would end its lease early, and leave its keys for ever.
 func (p *planner) add(c Change) {
-	if lease.IsRecord(p.charter(), c.Key()) {
+	if p.charter().IsLeaseRecord(c.Key()) {
 		return
 	}
 	may := func(right charter.Right) bool { return p.charter().May(p.client, right, c.Key()) }

@@ -18,7 +18,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/internal/gateway/lease"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -79,7 +78,7 @@ func (s *spool) close() {
 // take adds what a line asks for, unless the gateway may not do that.
 func (s *spool) take(l *line) error {
 	key, c, right := l.key(), s.charter(), charter.Create
-	if lease.IsRecord(c, key) { // a lease is not carried to another union, or another time
+	if c.IsLeaseRecord(key) { // a lease is not carried to another union, or another time
 		return nil
 	}
 	if l.Deleted {

@@ -83,7 +83,7 @@ func (b *Book) HasOwn(got *client.Result) bool {
 }
 
 func mayLease(c *charter.Charter, who charter.ID, key []byte) bool {
-	return c.May(who, charter.Read, key) && c.May(who, charter.Write, key) && !c.IsInBooks(key) && !IsRecord(c, key)
+	return c.May(who, charter.Read, key) && c.May(who, charter.Write, key) && !c.IsInBooks(key) && !c.IsLeaseRecord(key)
 }
 
 // Keys returns those that have a lease.

@@ -76,11 +76,6 @@ func NewBook(c *client.Client, self *charter.Member) *Book {
 	}
 }
 
-// IsRecord reports whether a key belongs to some firm's leases. An account of balanced books never does.
-func IsRecord(c *charter.Charter, key []byte) bool {
-	return charter.IsLeaseKey(key) && !c.IsInBooks(key)
-}
-
 func keyOf(prefix string, id ID) []byte { return fmt.Appendf(nil, "%s%016x", prefix, uint64(id)) }
 
 func (b *Book) idOf(termKey []byte) (ID, bool) {
