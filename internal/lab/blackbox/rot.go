@@ -23,12 +23,13 @@ const (
 
 var damageReport = regexp.MustCompile(`.*data directory is damaged.*`)
 
-// rotUnread flips a bit in each file of a running server's log, in values that nobody reads. Only the periodic check can find that.
+// rotUnread flips a bit in each file of a running server's values, in those that nobody reads. Only the periodic check can find that.
 // The check begins with any file, so the load is too light to begin one that is sound.
 func rotUnread(t *trial) {
 	running := t.now() // all servers were started before this
-	value := bytes.Repeat([]byte(coldText), maxValue/len(coldText))
-	for n := range coldValues {
+	large := bytes.Repeat([]byte(coldText), maxValue/len(coldText))
+	small := large[:4<<10] // which stays in the log, while the others go to files of their own
+	for n, value := range append([][]byte{small}, slices.Repeat([][]byte{large}, coldValues)...) {
 		t.reach(fmt.Sprint("cold value ", n, " is stored"), func() bool {
 			ctx, cancel := context.WithTimeout(t.ctx, callTimeout)
 			defer cancel()
