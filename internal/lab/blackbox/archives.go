@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -117,6 +118,26 @@ func unionFromArchives(t *trial) {
 	})
 }
 
+// archiveOutage puts a plain file in the place of one server's archive, and then of all, as when their storage is unmounted.
+func archiveOutage(t *trial) {
+	since := t.now()
+	for _, servers := range [][]string{t.shuffled()[:1], t.names()} {
+		// A server that runs would make the directory anew between the two steps.
+		swap := func(step func(dir string) error) {
+			for _, s := range servers {
+				t.do("pause", s)
+				must(step(t.path("archive", s)))
+				t.do("resume", s)
+			}
+		}
+		swap(func(dir string) error { return errors.Join(os.Rename(dir, dir+".away"), os.WriteFile(dir, nil, 0o644)) })
+		t.pass(10)
+		swap(func(dir string) error { return errors.Join(os.Remove(dir), os.Rename(dir+".away", dir)) })
+		t.settle()
+	}
+	t.noneFails(archiveWaits, since, 5*time.Second)
+}
+
 // readArchives stops a union that has lost no disk. Its archives must then be found sound, and give each busy key's history.
 // Once a file is taken from one, that must be found out, and change no history.
 func readArchives(t *trial) {
@@ -126,6 +147,7 @@ func readArchives(t *trial) {
 	report, exit, _ := t.run("ledgerwatch", verify...)
 	t.rule(archiveJudged, exit == 0, "of honest archives it says: %.2000s", report)
 	t.checkArchivedHistories(archiveWhole)
+	t.checkArchivedRecords()
 
 	files, err := filepath.Glob(t.path("archive", t.shuffled()[0], "*", "*", "*.archive"))
 	must(err)
@@ -145,18 +167,56 @@ func (t *trial) checkArchivedHistories(p promise) {
 			Versions []struct {
 				Revision int64 `json:",string"`
 				Op, Firm string
-				Text     string `json:"value"`
-				Other    []byte `json:"value_base64"`
+				archivedValue
 			}
 		}
 		out, _, err := t.run("ledgerwatch", "archive", "history", c.Key, "archive", "--charter", "charter.json", "--json", "--out", "archived.history")
 		var versions []Version
 		err = errors.Join(err, json.Unmarshal(out, &archived))
 		for _, v := range archived.Versions {
-			versions = append(versions, Version{v.Revision, v.Op, v.Firm, map[string]string{"put": digest(append(v.Other, v.Text...))}[v.Op]})
+			versions = append(versions, Version{v.Revision, v.Op, v.Firm, map[string]string{"put": v.digest()}[v.Op]})
 		}
 		exit := t.verifyFile("archived.history").Exit
 		t.rule(p, slices.Equal(versions, c.Versions) && exit == genuine, "%s has %d versions, and the archives %d; the verifier's status is %d (%v)", c.Key, len(c.Versions), len(versions), exit, err)
 		_ = os.Remove(t.path("archived.history")) // if there is none, the verifier has said so
 	}
 }
+
+// checkArchivedRecords exports the records as they were at the revision of a write in the middle of the trial.
+func (t *trial) checkArchivedRecords() {
+	calls := t.record()
+	writes := slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool { return c.Outcome != wrote })
+	at := writes[len(writes)/2].Rev
+	want, got := map[string]string{}, map[string]string{}
+	for _, c := range calls {
+		for _, v := range c.Versions {
+			if c.Final && v.Rev <= at {
+				want[c.Key] = v.Value
+			}
+		}
+	}
+	maps.DeleteFunc(want, func(_, digest string) bool { return digest == "" })
+	_, _, err := t.run("ledgerwatch", "archive", "export", "archive", "--charter", "charter.json", "--prefix", prefix, "--revision", fmt.Sprint(at), "--out", "then.export")
+	lines, _ := os.ReadFile(t.path("then.export")) // if it failed, it has no record
+	for line := range bytes.Lines(lines) {
+		var record struct {
+			archivedValue
+			KeyText  string `json:"key"`
+			KeyOther []byte `json:"key_base64"`
+			Deleted  bool
+		}
+		must(json.Unmarshal(line, &record))
+		if key := record.KeyText + string(record.KeyOther); key != "" && !record.Deleted { // the first and last lines have none
+			got[key] = record.digest()
+		}
+	}
+	t.rule(archiveWhole, maps.Equal(got, want), "at revision %d there were %d records, and the export has %d (%v)", at, len(want), len(got), err)
+}
+
+// An archivedValue is spelt as text if it is that.
+type archivedValue struct {
+	Text  string `json:"value"`
+	Other []byte `json:"value_base64"`
+}
+
+func (v archivedValue) digest() string { return digest(append(v.Other, v.Text...)) }

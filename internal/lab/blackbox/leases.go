@@ -35,6 +35,8 @@ func leaseScenarios() []scenario {
 		{name: "pauses", script: withLeases(pause, gatewayFaults)},
 		{name: "cuts", script: withLeases(partitions(), partitions("--one-way"))},
 		{name: "storm", script: withLeases(storm)},
+		{name: "amendments", firms: 6, shards: 4, seatsChange: true, script: withLeases(stormOfAmendments)},
+		{name: "lulls", firms: 4, shards: 32, script: withLeases(inLulls(killOne, cutOne(), restartAll))},
 		{name: "clocks", firms: 4, flags: everyClock, script: withLeases(clocksLeap)},
 	}
 	for i := range all {

@@ -82,6 +82,7 @@ const (
 	callersNamed   promise = 174
 	siteLost       promise = 180
 	archiveWhole   promise = 200
+	archiveWaits   promise = 202
 	archiveJudged  promise = 203
 	reverted       promise = 204
 	leasesExact    promise = 280
@@ -163,6 +164,7 @@ var titles = map[promise]string{
 	policyBinds:    "a gateway's policy binds each caller",
 	callersNamed:   "the access log names each write's caller",
 	archiveWhole:   "the archives have every version",
+	archiveWaits:   "a missing archive fails no call",
 	archiveJudged:  "only a spoilt archive is blamed",
 	reverted:       "`revert` undoes no later write",
 	leasesExact:    "a lease lasts its term, and ends with its keys",

@@ -90,6 +90,7 @@ func scenarios(lies []behaviour) []scenario {
 		{name: "archive-union", firms: 4, servers: 8, shards: 16, flags: "--archive", seatsChange: true, script: unionFromArchives},
 		{name: "archive-union-wide", firms: 4, servers: 12, shards: 2000, flags: "--archive", seatsChange: true, script: unionFromArchives},
 		{name: "archive-pause", flags: "--archive", script: pause, sequel: readArchives},
+		{name: "archive-outage", firms: 4, shards: 4, flags: "--archive", script: archiveOutage, sequel: readArchives},
 		{name: "archive-cuts", flags: "--archive", script: partitions(), sequel: readArchives},
 		{name: "kept-receipts", firms: 4, shards: 4, script: keptReceipts},
 		{name: "gone-back", firms: 4, shards: 2, disks: goneBack, ruinous: true, script: allGoBack},
@@ -129,10 +130,10 @@ func scenarios(lies []behaviour) []scenario {
 var alwaysInCI = []string{"power-cut-small", "amnesia-old", "two-wipes", "wrong-value", "fork", "pay-crash", "pay-crook"}
 
 // knownToBreak names those that break a promise by an open bug, which docs/known-issues.md lists. -ci leaves them out.
-var knownToBreak = []string{"calm", "councillors", "mixed-races", "pay-overload", "firm-returns", "lease-crashes", "lease-pauses", "lease-cuts", "lease-storm", "lease-clocks"}
+var knownToBreak = []string{"calm", "councillors", "mixed-races", "pay-overload", "firm-returns", "lease-crashes", "lease-pauses", "lease-cuts", "lease-storm", "lease-clocks", "lease-amendments", "lease-lulls"}
 
 // needQuiet names those that judge how far archives lag, which a crowded machine decides. -ci leaves them out too.
-var needQuiet = []string{"archive-pause", "archive-cuts", "archive-shards", "archive-union", "archive-union-wide"}
+var needQuiet = []string{"archive-pause", "archive-outage", "archive-cuts", "archive-shards", "archive-union", "archive-union-wide"}
 
 // shareForCI returns the scenarios that are always played, and so many others as the seed draws. They keep their order.
 func shareForCI(all []scenario, seed uint64, others int) []scenario {
