@@ -63,7 +63,7 @@ type leasing struct {
 	leases  []*lease
 	guards  []guard
 	sweeps  int
-	missed  []string // keys that outlasted a delete of their range
+	missed  []string // deletes of a range that did not take just its keys
 	stopped int      // guarded writes whose guards failed
 }
 
@@ -231,7 +231,7 @@ func (l *leasing) litter(_ int, rng *rand.Rand) {
 	_, _ = pick(rng, l.t.gateways).client.Put(ctx, fmt.Sprint(sweptPrefix, rng.IntN(100)), "1") // the sweeper goes by what it finds
 }
 
-// sweep deletes that range, and looks for keys that were there before.
+// sweep deletes that range, and reads it as it was at that revision and just before.
 func (l *leasing) sweep(running context.Context, rng *rand.Rand) {
 	ctx, cancel := context.WithTimeout(running, callTimeout)
 	defer cancel()
@@ -240,17 +240,23 @@ func (l *leasing) sweep(running context.Context, rng *rand.Rand) {
 	if err != nil {
 		return
 	}
-	left, err := pick(rng, l.t.gateways).client.Get(ctx, sweptPrefix, etcd.WithPrefix())
-	if err != nil {
+	at := deleted.Header.Revision
+	countAt := func(rev int64) (int64, error) {
+		got, err := pick(rng, l.t.gateways).client.Get(ctx, sweptPrefix, etcd.WithPrefix(), etcd.WithRev(rev))
+		if err != nil {
+			return 0, err
+		}
+		return int64(len(got.Kvs)), nil
+	}
+	before, err := countAt(at - 1)
+	left, failure := countAt(at)
+	if err != nil || failure != nil {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.sweeps++
-	for _, kv := range left.Kvs {
-		if kv.CreateRevision <= deleted.Header.Revision {
-			l.missed = append(l.missed, fmt.Sprintf("%s, created at revision %d, has outlasted a delete at %d", kv.Key, kv.CreateRevision, deleted.Header.Revision))
-		}
+	if l.sweeps++; left > 0 || deleted.Deleted > 0 && before != deleted.Deleted {
+		l.missed = append(l.missed, fmt.Sprintf("a delete at revision %d took %d keys of %d, and left %d", at, deleted.Deleted, before, left))
 	}
 }
 

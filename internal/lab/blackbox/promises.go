@@ -169,7 +169,7 @@ var titles = map[promise]string{
 	reverted:       "`revert` undoes no later write",
 	leasesExact:    "a lease lasts its term, and ends with its keys",
 	oneHolder:      "no two holders both pass a guarded write",
-	rangeDeleted:   "a delete of a range misses no key",
+	rangeDeleted:   "a range is deleted at one revision",
 	peakCarried:    "240 servers carry the peak (needs -union)",
 	synced:         "power cuts and clocks lose nothing (needs -union)",
 }
