@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -101,7 +102,11 @@ func (w expirysWriter) Commit(txn client.Txn) (*client.TxnResult, error) {
 }
 
 func (g *Gateway) expireLeases(ctx context.Context) {
-	g.leases.Expire(ctx, lease.Expiry{Logger: g.cfg.Logger, Committer: func(ctx context.Context) lease.Committer { return expirysWriter{g, ctx} }})
+	e := lease.Expiry{Logger: g.cfg.Logger, Dir: g.cfg.Dir, Committer: func(ctx context.Context) lease.Committer { return expirysWriter{g, ctx} }}
+	var sweeping sync.WaitGroup
+	sweeping.Go(func() { g.leases.Sweep(ctx, e) })
+	g.leases.Expire(ctx, e)
+	sweeping.Wait()
 }
 
 func (r *rpc) grantLease(q *pb.LeaseGrantRequest) error {

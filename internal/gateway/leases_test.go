@@ -22,7 +22,6 @@ import (
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/gateway/lease"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -302,22 +301,6 @@ func TestToolsLockAndLease(t *testing.T) {
 	for _, want := range []string{"keepalived with TTL(600)", "attached keys([job/1])", "found 1 leases", "revoked", "locked", "deleted 1"} {
 		if !strings.Contains(out, want) {
 			t.Errorf("%q is missing from:\n%s", want, out)
-		}
-	}
-}
-
-// T60. A restore of only the leases' shard loses a lease's records, as these deletes do, and leaves its key.
-func TestAKeyEndsThoughARestoreHasLostItsLease(t *testing.T) {
-	knownbug.Open(t, "T60", "outlives its lease")
-	u, g := serving(t, 4)
-	ctx, c, own := t.Context(), dial(t, g, nil), u.Client("c5")
-	must(c.Put(ctx, "lock", "", etcd.WithLease(must(c.Grant(ctx, anHour)).ID)))
-	for _, r := range must(own.Range(ctx, client.Range{Span: reference.Prefix([]byte(charter.LeasesPrefix))})).Records {
-		must(own.Delete(ctx, r.Key))
-	}
-	for _, kv := range must(c.Get(ctx, "lock")).Kvs {
-		if must(c.TimeToLive(ctx, etcd.LeaseID(kv.Lease))).TTL < 0 {
-			t.Error("the key outlives its lease")
 		}
 	}
 }

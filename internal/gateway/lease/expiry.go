@@ -21,11 +21,13 @@ const (
 	patience = 10 * time.Second
 )
 
-// An Expiry is what [Book.Expire] needs of its gateway.
+// An Expiry is what [Book.Expire] and [Book.Sweep] need of their gateway.
 type Expiry struct {
 	// Committer returns one whose calls end with a context.
 	Committer func(context.Context) Committer
 	Logger    *slog.Logger
+	// Dir is the gateway's own, or empty if it has none.
+	Dir string
 }
 
 func (b *Book) termSpan() reference.Span { return reference.Prefix([]byte(b.terms)) }

@@ -78,8 +78,12 @@ func (b *Book) prune(ctx context.Context, id ID, r *roll) (revisions []uint64, e
 
 // HasOwn reports whether a get has found a key with a lease of this firm. Another firm's may have the same ID.
 func (b *Book) HasOwn(got *client.Result) bool {
-	writer := b.client.Charter().Member(got.Writer)
-	return got.Found && session.LeaseIn(got.Salt) != 0 && writer != nil && writer.Firm == b.self.Firm
+	return got.Found && session.LeaseIn(got.Salt) != 0 && b.isOwn(got.Writer)
+}
+
+func (b *Book) isOwn(writer charter.ID) bool {
+	member := b.client.Charter().Member(writer)
+	return member != nil && member.Firm == b.self.Firm
 }
 
 func mayLease(c *charter.Charter, who charter.ID, key []byte) bool {
