@@ -47,7 +47,7 @@ Four firms with 64 shards ran in one process, on three cores of a busy machine. 
 | On all shards | 59, 69, 50 ms | 118, 90, 94 ms |
 | With one tag | 11, 15, 14 ms | 22, 23, 25 ms |
 
-With no tag, a delete adds two synced entries to every shard. That was not measured with 2,000. Other writes pay one comparison while their shard has no fence.
+With no tag, a delete adds two synced entries to every shard. With 2,000 shards on four real servers, all on those three cores, `etcdctl del --prefix` took 0.37 to 0.50 s in four tries, and `get --prefix` 0.05 to 0.24 s. Other writes pay one comparison while their shard has no fence.
 
 ## Also found
 

@@ -22,3 +22,16 @@ To check all adds half to the servers' work for readers, and was not measured. T
 **Left to try.** That sample, bounded in bytes, and asked of whichever third server later has the records. An export keeps its claims, so `audit` could check all of one.
 
 **Test.** `TestTwoColludersFalseListingIsProven` is marked. It also showed that the simulator's oracle panicked where it should have reported an honest server's false claim, which is mended.
+
+## Looked at again under rules 5
+
+Nothing was built, so these have reasons and no numbers.
+
+| Design | Why not |
+|---|---|
+| Check every page with the third member while a budget lasts, and sample beyond it | It would pass the marked test, whose reader is light. One listing of 2,000 shards has 2,000 pages, so at the intended size it is a sample again. |
+| Send the third member only the two signed roots | The frame is small, but the member must still read the whole page to compare. A proof also needs the disputed line, so the reader must still keep the page. |
+| Need all three claims, as a transaction that only reads now does | A stand-in has no records. That transaction can fall back on a vote, but a listing cannot, so every listing and watch would stop while any server was away. |
+
+All three also fail against colluders who take care. Two members can replace the third in about a second, before they lie or just after, and the stand-in that they choose can judge nothing.
+So a sound mend must keep each claim until some third server has that ledger, and have it judged then. Only an export keeps its claims. Having `audit` check those is still the next thing to try.

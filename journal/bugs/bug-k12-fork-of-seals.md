@@ -25,3 +25,15 @@ All of those together are what an honest server's receivers see when the other s
 So the first and third options would catch only a rogue that chooses to be caught.
 
 **Test.** `TestAForkOfSealsCanLookLikeSealsThatWereLost` has the two runs. The rogue `twin` is the fork that is proven.
+
+## Looked at again under rules 5
+
+Seals now have a stamp and a timer, and the format of evidence was free to change. Nothing was built, so these have reasons and no numbers.
+
+| Design | Why not |
+|---|---|
+| Convict a process whose lower number has the later timer | It needs no old seal, and would catch a copy that is resumed. But a rogue chooses its timers, and can give both branches ones that fit. It would add a way to convict an honest machine that was resumed, and catch no rogue that takes care. |
+| Keep old seals at intervals that double | It passes `TestAForkOfOlderSealsIsProven`, whose fork is at the first seal. A rogue forks at any other. |
+| Keep a short fingerprint of every seal | That tells a witness of the fork, but a proof needs the old signature, which only the rogue would still have. |
+
+To prove every fork that it has seen, a witness must keep every seal that it has seen, since it cannot know which number will come again. So the issue stays open, and no result depends on it.

@@ -1,6 +1,7 @@
 package scenariotest
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -30,6 +31,21 @@ func TestThreeFirmsSignATransactionThatOnlyReads(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestALieToATransactionThatOnlyReadsIsNotBelievedAndIsProven(t *testing.T) {
+	for _, lie := range []string{"omit-key", "alter-key"} {
+		for _, liar := range (ids{a, c}) {
+			t.Run(fmt.Sprint(lie, "/", liar), func(t *testing.T) {
+				play(t, sim.Setting{Rogue: liar}, func(s *scene) {
+					s.Order(lie)
+					s.readSignedBy(b, a+c-liar)
+					s.await("the lie is proven", 10*second, func() bool { return s.Node(b).Docket().IsExposed(liar) })
+					s.expectTrusted(b, a+c-liar, x)
+				})
+			})
+		}
 	}
 }
 

@@ -104,6 +104,45 @@ func TestAMemberThatGivesNoWatermarkStopsNoReader(t *testing.T) {
 	}
 }
 
+// The rogue's watermarks are an hour ahead, and then so is that of each epoch that it proposes. A member that took one would take no write until then.
+func TestAWatermarkInTheFutureHoldsUpNoWrite(t *testing.T) {
+	const anHour = reference.Time(time.Hour)
+	for _, liar := range (ids{a, c}) {
+		t.Run(fmt.Sprint(liar), func(t *testing.T) {
+			play(t, sim.Setting{Shards: 2, Rogue: liar}, func(s *scene) {
+				s.fallAsleep()
+				lies := 0
+				s.Dictate(func(_ charter.ID, said epoch.Statement) epoch.Statement {
+					switch said := said.(type) {
+					case *closing.Watermark:
+						lie := *said
+						lie.Time, lies = lie.Time+anHour, lies+1
+						return &lie
+					case *closing.Report:
+						lie := *said
+						lie.Watermark = reference.TimeOf(s.Wall()) + anHour
+						return &lie
+					}
+					return said
+				})
+				for i := 0; lies == 0 || i < 3; i++ {
+					if s.expectListing(0, "k=old"); i == 20 {
+						s.Fatal("the rogue has given no watermark")
+					}
+					s.put(alice, "k", "old")
+					s.fallAsleep()
+				}
+				s.Kill(b)
+				s.Wait(5 * second)
+				s.Start(b)
+				s.awaitHome()
+				s.put(alice, "k", "new")
+				s.expectListing(0, "k=new")
+			})
+		})
+	}
+}
+
 // A rogue leader has kept a write back. After a listing it offers that with an old time, in each way that it can.
 func TestNoWriteIsSmuggledBelowAWatermark(t *testing.T) {
 	for name, prepare := range map[string]func(*scene) (atClosing bool){
