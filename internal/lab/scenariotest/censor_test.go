@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
@@ -37,7 +38,7 @@ func TestALeaderThatIgnoresClientsLooksLikeOneWhoseRepliesAreLost(t *testing.T) 
 		}
 		return string(all.Sum(nil))
 	}
-	for seed := range uint64(2) {
+	for seed := range labtest.Seeds(uint64(2)) {
 		if run(seed, true) != run(seed, false) {
 			t.Errorf("with seed %d the two runs differ", seed)
 		}

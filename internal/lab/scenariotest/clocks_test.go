@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -268,7 +269,7 @@ func TestOneServersAbsenceHandsNoShardToFastClocks(t *testing.T) {
 // H3040.
 func TestAServerThatRestartsWithASlowClockBesideADeadFirmStopsNoShard(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	for seed := range labtest.Seeds(uint64(4)) {
 		s := sim.NewStage(seed, sim.Setting{Firms: 4}, sim.Options{})
 		four := s.Charter().Candidates(0)
 		s.Wait(3 * second)

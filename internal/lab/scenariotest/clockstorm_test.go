@@ -11,6 +11,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -44,7 +45,7 @@ func eachStorm(t *testing.T, seeds uint64, storm func(t *testing.T, seed uint64)
 	if os.Getenv("LEDGERWATCH_LONG") != "" {
 		seeds = 200
 	}
-	for seed := range seeds {
+	for seed := range labtest.Seeds(seeds) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			storm(t, seed)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -40,6 +41,7 @@ func drawFromCrowd(chance *rand.Rand) (t session.Txn) {
 
 // Queues grow to seconds, and firms spend their allowances. Shards that then rank one transaction differently deadlock again at each attempt.
 func TestACrowdOfRivalsIsAllServed(t *testing.T) {
+	labtest.Thorough(t)
 	play(t, sim.Setting{Shards: 16}, func(s *scene) {
 		var open session.Txn
 		for i := range 48 {

@@ -9,6 +9,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/storage/disk"
 )
@@ -61,6 +62,7 @@ func playLate(t *testing.T, name string, f func(*scene)) {
 
 // The records and the stand-in both start as the council decides on an older base. "early" is the control.
 func TestRecordsAndALedgerThatBothComeLateLoseNothing(t *testing.T) {
+	labtest.Thorough(t)
 	for _, base := range []string{"empty", "backup"} {
 		for _, when := range []string{"early", "late"} {
 			playLate(t, base+"-"+when, func(s *scene) {
@@ -96,6 +98,7 @@ func TestARestoreIsAdvisedPromptlyAfterAStandInIsGone(t *testing.T) {
 }
 
 func TestALateStandInLosesNothingWhateverFailsNext(t *testing.T) {
+	labtest.Thorough(t)
 	begin := func(s *scene, away charter.ID, more func()) {
 		s.standInWrites(away, more)
 		s.Start(away)
@@ -249,6 +252,7 @@ func TestASecondLateEraLosesNothingOfABetterDisk(t *testing.T) {
 
 // No race: a frozen copy is left from one restore, which has served, when a second is needed.
 func TestACopyFromBeforeOneRestoreHoldsUpNoSecond(t *testing.T) {
+	labtest.Thorough(t)
 	finish := func(s *scene) {
 		s.put(alice, "k", "kept")
 		s.Wait(3 * second)

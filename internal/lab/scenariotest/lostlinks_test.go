@@ -10,6 +10,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -92,6 +93,7 @@ func TestOnlyAMemberGetsClaimsInAClientsName(t *testing.T) {
 }
 
 func TestAServerCutOffFromTheCouncillorsLeavesRoomForACrash(t *testing.T) {
+	labtest.Thorough(t)
 	for cut := range 4 {
 		for crashed := range 4 {
 			if cut == crashed {

@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 )
@@ -77,7 +78,7 @@ func TestAStandInGetsItsBaseOverANarrowLink(t *testing.T) {
 // H2046: the link carries any one answer in under a second, which is well within the wait for it.
 func TestARefillOverANarrowLinkFetchesLittleTwice(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(3) {
+	for seed := range labtest.Seeds(uint64(3)) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) { refillOverANarrowLink(t, seed) })
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 )
@@ -147,6 +148,7 @@ func (m *stream) expectPromptRefusals(t *testing.T) {
 
 // Without this, the tests below could pass by a capacity that is set too low.
 func TestAScarceUnionCarriesItsCapacityAndNotMuchMore(t *testing.T) {
+	labtest.Thorough(t)
 	t.Parallel()
 	s := newScarce(t)
 	full, over := &stream{client: "c1", rate: scarceCapacity}, &stream{client: "c1", rate: scarceCapacity * 3 / 2}
@@ -158,11 +160,13 @@ func TestAScarceUnionCarriesItsCapacityAndNotMuchMore(t *testing.T) {
 }
 
 func TestThreeTimesTheCapacityIsShedAndEnds(t *testing.T) {
+	labtest.Thorough(t)
 	t.Parallel()
 	newScarce(t).floodAndRecover(3*scarceCapacity, 1).expectPromptRefusals(t)
 }
 
 func TestHalfOfTheProcessorsAnswerHalfOfTheCalls(t *testing.T) {
+	labtest.Thorough(t)
 	t.Parallel()
 	newScarce(t).floodAndRecover(scarceCapacity*2/3, 2)
 }

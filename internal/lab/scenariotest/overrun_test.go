@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/storage/disk"
 )
@@ -61,6 +62,7 @@ func TestNoEraBeginsBesideABackupOfAShorterBranch(t *testing.T) {
 
 // L3020: no server hears it, and its records have run beyond its last receipt.
 func TestAnOverrunMemberOfAShorterBranchIsFrozen(t *testing.T) {
+	labtest.Thorough(t)
 	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
 		s.restoreALongerBranch()
 		s.Tamper(func(from, to charter.ID, f frame.Frame) frame.Frame {

@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
@@ -35,7 +36,7 @@ func playPayments(t *testing.T, script func(*scene)) { playPaymentsKeptFor(t, se
 
 func playPaymentsKeptFor(t *testing.T, retention time.Duration, script func(*scene)) {
 	t.Parallel()
-	for seed := range uint64(2) {
+	for seed := range labtest.Seeds(uint64(2)) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			s := &scene{T: t, Stage: sim.NewStage(seed, sim.Setting{Shards: 2, Rogue: debtorsLeader, Retention: retention}, sim.Options{})}
 			s.Wait(2 * second)

@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -32,6 +33,7 @@ func (s *scene) writeMany(kind reference.Op, keys int) {
 }
 
 func TestAShortPageCrossesManyDeletedKeysInFewRounds(t *testing.T) {
+	labtest.Thorough(t)
 	const deleted, kept = 600, 3
 	play(t, sim.Setting{}, func(s *scene) {
 		s.writeMany(reference.Put, deleted+kept)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -22,7 +23,7 @@ func TestTwoMembersPassOverAThirdThatHasNoRoom(t *testing.T) {
 }
 
 func findAThird(t *testing.T, someHaveNoRoom bool) {
-	for seed := range uint64(3) {
+	for seed := range labtest.Seeds(uint64(3)) {
 		s := sim.NewStage(seed, sim.Setting{Servers: 14}, sim.Options{})
 		union := s.Charter()
 		put := func(when string) {

@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/recovery/salvage"
 	"quayside.example/ledgerwatch/internal/session"
@@ -15,6 +16,7 @@ import (
 
 // A frozen copy is deleted, and a tail with no stored receipt is set aside. Neither may happen before its file is safe.
 func TestAFaultWhileAFileIsWrittenLosesNoWrite(t *testing.T) {
+	labtest.Thorough(t)
 	lateDisks := map[string]func(*scene) (late *disk.Memory, key, value string){
 		"frozen": func(s *scene) (late *disk.Memory, key, value string) {
 			s.loseAllSince(func() { late = s.backUpAfter(1) })

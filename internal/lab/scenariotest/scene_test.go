@@ -13,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/session"
@@ -50,7 +51,8 @@ func play(t *testing.T, setting sim.Setting, script func(*scene), moreSeeds ...u
 	for os.Getenv("LEDGERWATCH_LONG") != "" && len(seeds) < 20 {
 		seeds = append(seeds, uint64(len(seeds)))
 	}
-	for _, seed := range append(seeds, moreSeeds...) {
+	seeds = append(seeds, moreSeeds...)
+	for _, seed := range seeds[:labtest.Seeds(len(seeds))] {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			s := newScene(t, seed, setting)
 			defer func() { // also if the script gives up, since the breach may say why

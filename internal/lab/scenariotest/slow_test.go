@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 )
@@ -115,7 +116,7 @@ func (s *scene) expectReplacedOnce(slow ids) {
 
 func TestAReserveStandsInIfTheSpareCandidateIsSlowToo(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	for seed := range labtest.Seeds(uint64(4)) {
 		s := sim.NewStage(seed, sim.Setting{Firms: 4, Servers: 12, Shards: 12}, sim.Options{})
 		s.Wait(5 * second)
 		slow := s.Charter().Candidates(0)[2:]

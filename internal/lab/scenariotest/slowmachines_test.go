@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 )
@@ -49,6 +50,7 @@ func (s *scene) load(length time.Duration, disturb func(tenth int)) stretch {
 }
 
 func TestATenthOfTheServersAreSlow(t *testing.T) {
+	labtest.Thorough(t)
 	for name, slow := range map[string]func(s *scene, id charter.ID, tenth int){
 		"they stand still for a fifth of each second": func(s *scene, id charter.ID, tenth int) {
 			if tenth%10 == 5 {
@@ -73,6 +75,7 @@ func TestATenthOfTheServersAreSlow(t *testing.T) {
 }
 
 func TestEverDifferentServersStandStill(t *testing.T) {
+	labtest.Thorough(t)
 	const stall = 400 * time.Millisecond
 	playAtLarge(t, twentyServers, func(s *scene) {
 		lots := rand.New(rand.NewPCG(1, 0))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -111,7 +112,7 @@ func TestEpochsStayOnceAShardsSlowClocksAreSetRight(t *testing.T) {
 // H3180. A shard can open before its leader has heard most clocks. No deadline may be taken from the time that it has until then.
 func TestAUnionsFirstTransactionIsNotDatedBeforeItsTimeIsKnown(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	for seed := range labtest.Seeds(uint64(6)) {
 		s := &scene{T: t, Stage: sim.NewStage(seed, sim.Setting{}, sim.Options{})}
 		s.Isolate(servers[3:]...)
 		s.Wait(2*second + time.Duration(seed)*8*moment)

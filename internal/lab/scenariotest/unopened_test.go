@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/storage/disk"
 )
@@ -81,6 +82,7 @@ func TestNoEraBeginsOnAProposalFromBeforeABetterDiskStarted(t *testing.T) {
 
 // L3323, where the better disk has the shorter ledger.
 func TestNoLateEraBeginsBesideABackupOfAShorterBranch(t *testing.T) {
+	labtest.Thorough(t)
 	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
 		var longer *disk.Memory
 		s.loseAllSince(func() { longer = s.backUpLongAfter(200) })

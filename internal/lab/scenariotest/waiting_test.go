@@ -9,6 +9,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -170,11 +171,13 @@ func (s *wideScene) expectToPass(t reference.Txn, shard charter.Shard, life time
 
 // H3342.
 func TestWideReadersDoNotStarvePayments(t *testing.T) {
+	labtest.Thorough(t)
 	play(t, sim.Setting{Shards: 12}, func(s *scene) { s.payAmongWideReaders(25 * time.Millisecond) })
 }
 
 // H3342. A payment that stops giving way too soon deadlocks with the readers.
 func TestWideReadersHaveNoDistantPaymentRefused(t *testing.T) {
+	labtest.Thorough(t)
 	play(t, sim.Setting{Shards: 12}, func(s *scene) { s.payAmongWideReaders(50 * time.Millisecond) })
 }
 

@@ -5,84 +5,66 @@ import (
 	"runtime"
 	"testing"
 
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
-func TestSeedsKeepEveryPromise(t *testing.T) {
-	survey := sim.RunMany(t.Context(), 1, 1, 40, runtime.GOMAXPROCS(0), sim.Options{}, func(r sim.Result) {
+// coverage counts what has happened in the seeds of a test.
+type coverage struct {
+	t      *testing.T
+	counts map[string]int
+}
+
+// playSeeds fails the test for each seed that breaks a promise. They begin at 1, a step apart. The flags say opts on the command line.
+func playSeeds(t *testing.T, step uint64, seeds int, flags string, opts sim.Options) coverage {
+	survey := sim.RunMany(t.Context(), 1, step, labtest.Seeds(seeds), runtime.GOMAXPROCS(0), opts, func(r sim.Result) {
 		if r.Broken != nil {
-			t.Errorf("`ledgerwatch-lab sim --seed %d` breaks %v", r.Seed, r.Broken)
+			t.Errorf("`ledgerwatch-lab sim --seed %d %s` breaks %v", r.Seed, flags, r.Broken)
 		}
 	})
-	for _, what := range []string{"calls answered", "calls unknown", "epochs", "eras", "amendments", "old disks", "power cuts", "rogues exposed"} {
-		if survey.Counts[what] == 0 {
-			t.Errorf("these seeds have no %s", what)
-		}
+	return coverage{t, survey.Counts}
+}
+
+func (c coverage) expect(events ...string) {
+	for _, event := range events {
+		c.expectAtLeast(1, event)
 	}
+}
+
+// expectAtLeast checks that the seeds reach what the test is about. Only all of them together need to.
+func (c coverage) expectAtLeast(times int, event string) {
+	if labtest.IsThorough() && c.counts[event] < times {
+		c.t.Errorf("these seeds have %d %s, and should have at least %d", c.counts[event], event, times)
+	}
+}
+
+func TestSeedsKeepEveryPromise(t *testing.T) {
+	playSeeds(t, 1, 40, "", sim.Options{}).expect("calls answered", "calls unknown", "epochs", "eras", "amendments", "old disks", "power cuts", "rogues exposed")
 }
 
 func TestReadersSeeJustWhatWasWritten(t *testing.T) {
-	survey := sim.RunMany(t.Context(), 1, 1, 20, runtime.GOMAXPROCS(0), sim.Options{Readers: true, Payments: true}, func(r sim.Result) {
-		if r.Broken != nil {
-			t.Errorf("`ledgerwatch-lab sim --readers --payments --seed %d` breaks %v", r.Seed, r.Broken)
-		}
-	})
-	for _, what := range []string{"snapshots", "listings", "listings compacted", "batches compacted", "changes", "rogues exposed"} {
-		if survey.Counts[what] == 0 {
-			t.Errorf("these seeds have no %s", what)
-		}
-	}
+	playSeeds(t, 1, 20, "--readers --payments", sim.Options{Readers: true, Payments: true}).expect("snapshots", "listings", "listings compacted", "batches compacted", "changes", "rogues exposed")
 }
 
 func TestPaymentsKeepTheBooks(t *testing.T) {
-	survey := sim.RunMany(t.Context(), 1, 1, 6, runtime.GOMAXPROCS(0), sim.Options{Payments: true}, func(r sim.Result) {
-		if r.Broken != nil {
-			t.Errorf("`ledgerwatch-lab sim --payments --seed %d` breaks %v", r.Seed, r.Broken)
-		}
-	})
-	for _, what := range []string{"payments then", "payments else", "payments short", "payments unknown", "balances read"} {
-		if survey.Counts[what] == 0 {
-			t.Errorf("these seeds have no %s", what)
-		}
-	}
+	playSeeds(t, 1, 6, "--payments", sim.Options{Payments: true}).expect("payments then", "payments else", "payments short", "payments unknown", "balances read")
 }
 
 // W3221.
 func TestDealsOfEveryKindAreAnsweredTruly(t *testing.T) {
-	survey := sim.RunMany(t.Context(), 1, 1, 14, runtime.GOMAXPROCS(0), sim.Options{Deals: true}, func(r sim.Result) {
-		if r.Broken != nil {
-			t.Errorf("`ledgerwatch-lab sim --deals --seed %d` breaks %v", r.Seed, r.Broken)
-		}
-	})
-	for _, what := range []string{
+	playSeeds(t, 1, 14, "--deals", sim.Options{Deals: true}).expect(
 		"wide deals made", "deals else", "deals short", "deals refused", "deals unknown", "deals repeated", "deaths of gateways", "long pauses", "leaps of time", "amendments", "eras",
-	} {
-		if survey.Counts[what] == 0 {
-			t.Errorf("these seeds have no %s", what)
-		}
-	}
+	)
 }
 
 func TestServersAnswerEveryChallengeWhileTheFirmsKeepAmending(t *testing.T) {
-	survey := sim.RunMany(t.Context(), 1, 1, 6, runtime.GOMAXPROCS(0), sim.Options{Upkeep: true}, func(r sim.Result) {
-		if r.Broken != nil {
-			t.Errorf("`ledgerwatch-lab sim --upkeep --seed %d` breaks %v", r.Seed, r.Broken)
-		}
-	})
-	if survey.Counts["challenges answered"] == 0 || survey.Counts["amendments"] < 10 {
-		t.Error("these seeds have too few challenges or amendments")
-	}
+	seen := playSeeds(t, 1, 6, "--upkeep", sim.Options{Upkeep: true})
+	seen.expect("challenges answered")
+	seen.expectAtLeast(10, "amendments")
 }
 
 func TestDisksKeepJustTheVersionsThatHaveNotExpired(t *testing.T) {
-	survey := sim.RunMany(t.Context(), 1, 1, 6, runtime.GOMAXPROCS(0), sim.Options{Keeping: true}, func(r sim.Result) {
-		if r.Broken != nil {
-			t.Errorf("`ledgerwatch-lab sim --keeping --seed %d` breaks %v", r.Seed, r.Broken)
-		}
-	})
-	if survey.Counts["versions kept"] == 0 {
-		t.Error("these seeds keep no old version")
-	}
+	playSeeds(t, 1, 6, "--keeping", sim.Options{Keeping: true}).expect("versions kept")
 }
 
 func TestASeedRepeatsWhateverItTells(t *testing.T) {
@@ -95,12 +77,5 @@ func TestASeedRepeatsWhateverItTells(t *testing.T) {
 }
 
 func TestFaultsAndReadersMeetSleepingShards(t *testing.T) {
-	survey := sim.RunMany(t.Context(), 1, 2, 3, runtime.GOMAXPROCS(0), sim.Options{Lulls: true, Readers: true}, func(r sim.Result) {
-		if r.Broken != nil {
-			t.Errorf("`ledgerwatch-lab sim --lulls --readers --seed %d` breaks %v", r.Seed, r.Broken)
-		}
-	})
-	if survey.Counts["claims on watermarks"] == 0 {
-		t.Error("no claim of these seeds rests on a watermark")
-	}
+	playSeeds(t, 2, 3, "--lulls --readers", sim.Options{Lulls: true, Readers: true}).expect("claims on watermarks")
 }
