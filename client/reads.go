@@ -20,6 +20,8 @@ type (
 	Range = session.Range
 	// A Listing is one page of Records, at one Revision. If it says that there is More, Next is the Range of the following page.
 	Listing = session.Listing
+	// ShardKeys are all of one shard's Records, without their values, from some position up to an End.
+	ShardKeys = session.ShardKeys
 	// A Feed asks for the changes to a Span After a revision, where 0 means a fresh one. An empty To means no upper bound.
 	Feed = session.Feed
 	// A Change is the Record that a write has left, and if the Feed asks for it, the Previous one.
@@ -42,6 +44,9 @@ var (
 
 // MaxLimit bounds the records of one [Listing].
 const MaxLimit = session.MaxLimit
+
+// MaxKeys bounds the records of one [ShardKeys].
+const MaxKeys = session.MaxKeys
 
 // Snapshot returns a revision that splits no transaction, and has every write that was answered or seen before the call.
 // It is settled in every shard, so no later write has that revision or a lower one.
@@ -70,13 +75,31 @@ func (c *Client) Range(ctx context.Context, r Range) (*Listing, error) {
 
 // Page returns what a query picks in one shard, from a position on, with the two members' claims. Exports are made of these.
 func (c *Client) Page(ctx context.Context, shard charter.Shard, q reference.Query, start string) (*export.Page, error) {
-	fields := wire.NewReader(q.Append(nil))
-	if q.Read(fields); fields.Done() != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, fields.Err())
+	if err := recode(&q); err != nil {
+		return nil, err
 	}
 	return read(ctx, c, DefaultTimeout, func(timeout time.Duration, done func(*export.Page, error)) func() {
 		return c.session.Page(shard, q, start, timeout, done)
 	})
+}
+
+// Keys is Page for up to so many records, with no values and no claims. A long listing is cheaper shard by shard than with [Client.Range].
+func (c *Client) Keys(ctx context.Context, shard charter.Shard, q reference.Query, start string, limit int) (*ShardKeys, error) {
+	if err := recode(&q); err != nil {
+		return nil, err
+	}
+	return read(ctx, c, DefaultTimeout, func(timeout time.Duration, done func(*ShardKeys, error)) func() {
+		return c.session.Keys(shard, q, start, limit, timeout, done)
+	})
+}
+
+// recode makes a query what a server will decode, and returns an error if none would.
+func recode(q *reference.Query) error {
+	fields := wire.NewReader(q.Append(nil))
+	if q.Read(fields); fields.Done() != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, fields.Err())
+	}
+	return nil
 }
 
 // A Watcher follows a [Feed], for one goroutine. It works only while Next is being called, so it holds nothing and need not be closed.

@@ -13,6 +13,8 @@
 //	earlier = 'V' the hash of its first version[32], history
 //	end     = 'E' the SHA-256 of all before this block
 //
+// An export of one [Part] begins with "ledgerwatch export 4\n", and its header has the part's number and count after the prefix.
+//
 // All pages answer [Header.Query]. A section's first starts at the empty key, and each later one at the end of the one before.
 // The earlier versions follow the order of the page's rows, and are checked by hash from there. They may stop short,
 // as versions expire. The final hash tells damage, and proves nothing.
@@ -21,17 +23,17 @@ package export
 import (
 	"encoding/binary"
 	"errors"
-	"io"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// Title is how an export of any format begins, and Magic how one of this format does.
+// Title is how an export of any format begins. Magic is how one of all shards does, and partMagic one of a part.
 const (
-	Title = "ledgerwatch export "
-	Magic = Title + "3\n"
+	Title     = "ledgerwatch export "
+	Magic     = Title + "3\n"
+	partMagic = Title + "4\n"
 )
 
 // The kinds of block.
@@ -51,15 +53,21 @@ type Header struct {
 	Since uint64
 }
 
-func (h *Header) read(r *wire.Reader) {
-	h.Scope.read(r)
+func (h *Header) read(r *wire.Reader, isPart bool) {
+	if h.Scope.read(r); isPart {
+		h.Part.read(r)
+	}
 	h.Revision = r.UintBelow(reference.EndOfTime)
 	h.Since = r.UintBelow(h.Revision + 1)
 }
 
 // Beginning returns all of a file that comes before its sections.
 func (h *Header) Beginning(c *charter.Charter) []byte {
-	return AppendBlock(AppendBlock([]byte(Magic), kindCharter, c.File()), kindHeader, wire.AppendUint(wire.AppendUint(h.append(nil), h.Revision), h.Since))
+	magic, header := Magic, h.append(nil)
+	if !h.Part.IsWhole() {
+		magic, header = partMagic, h.Part.append(header)
+	}
+	return AppendBlock(AppendBlock([]byte(magic), kindCharter, c.File()), kindHeader, wire.AppendUint(wire.AppendUint(header, h.Revision), h.Since))
 }
 
 // Query returns what each shard is asked.
@@ -72,31 +80,10 @@ var ErrRecovered = errors.New("the shard does not continue from the earlier expo
 
 // AppendBlock appends a block.
 func AppendBlock(b []byte, kind byte, body []byte) []byte {
-	return append(binary.BigEndian.AppendUint32(append(b, kind), uint32(len(body))), body...)
+	return append(AppendHead(b, kind, len(body)), body...)
 }
 
-var (
-	errCut     = errors.New("the export is cut short")
-	errDamaged = errors.New("the export is damaged")
-)
-
-func readBlock(r io.Reader) (kind byte, body []byte, err error) {
-	var head [5]byte
-	if err := fill(r, head[:]); err != nil {
-		return 0, nil, err
-	}
-	size := binary.BigEndian.Uint32(head[1:])
-	if size > max(MaxPage, charter.MaxFile) {
-		return 0, nil, errDamaged
-	}
-	body = make([]byte, size)
-	return head[0], body, fill(r, body)
-}
-
-func fill(r io.Reader, b []byte) error {
-	_, err := io.ReadFull(r, b)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return errCut
-	}
-	return err
+// AppendHead appends all of a block but its body.
+func AppendHead(b []byte, kind byte, length int) []byte {
+	return binary.BigEndian.AppendUint32(append(b, kind), uint32(length))
 }

@@ -1,12 +1,10 @@
 package export
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
+	"slices"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
@@ -15,7 +13,7 @@ import (
 )
 
 // ErrOtherFormat reports a file of another kind, or an export that a later release has written.
-var ErrOtherFormat = errors.New("this is no signed export of format 3: if another release has written it, use that one")
+var ErrOtherFormat = errors.New("this is no signed export of format 3 or 4: if another release has written it, use that one")
 
 // A Row is a key's newest version, which may be a delete, with its value.
 type Row struct {
@@ -27,51 +25,61 @@ type Row struct {
 // What it is given is genuine only if [Reader.ReadAll] succeeds.
 type Visitor func(key []byte, row *Row, earlier *evidence.History) error
 
-// A Reader checks an export as it reads it, and holds one page at a time.
+// A Reader checks an export as it reads it. It first checks each block by itself, which is nearly all of the work, and then that each is in its place.
 type Reader struct {
 	Header
 	checker *charter.Checker
+	query   *reference.Query
 	report  Report
 
-	from io.Reader
-	hash hash.Hash
-	// The next block has been read already.
-	kind       byte
-	body       []byte
-	hashBefore []byte
+	source     *source
+	ahead      []*stretch // the next first
+	aheadBytes int
+	cores      int
+	start      func(task func())
+}
+
+// mostCores is as many as one goroutine can read for.
+const mostCores = 8
+
+// Spread has the reader check blocks ahead, on so many processors, for each of which it holds about 2 MiB. It calls start with each task,
+// which may run on another goroutine, and ends by itself. The verdict is the same.
+func (r *Reader) Spread(cores int, start func(task func())) {
+	r.cores, r.start = min(cores, mostCores), start
 }
 
 // Open reads the beginning of an export. If a charter is given, the export must be of its union or of a predecessor.
 // Otherwise it is checked only by the charter that it brings, which anybody could have made.
 func Open(from io.Reader, trusted *charter.Charter) (*Reader, error) {
-	r := &Reader{hash: sha256.New()}
-	r.from = io.TeeReader(from, r.hash)
 	magic := make([]byte, len(Magic))
-	switch err := fill(r.from, magic); {
+	switch err := fill(from, magic); {
 	case err != nil:
 		return nil, err
 	case evidence.IsSecondDesign(magic):
 		return nil, evidence.ErrSecondDesign
-	case string(magic) != Magic:
+	case string(magic) != Magic && string(magic) != partMagic:
 		return nil, ErrOtherFormat
 	}
-	if err := r.advance(); err != nil {
+	r := &Reader{source: newSource(from, magic), start: func(task func()) { task() }}
+	b := r.source.read()
+	if err := b.expect(kindCharter); err != nil {
 		return nil, err
 	}
-	c, err := parseCharter(r.body, trusted)
+	c, err := parseCharter(b.body, trusted)
 	if err != nil {
 		return nil, fmt.Errorf("the export's charter: %w", err)
 	}
-	r.checker = charter.NewChecker(c)
-	if err := r.take(kindCharter, func(body *wire.Reader) { body.Fixed(len(r.body)) }); err != nil {
+	b = r.source.read()
+	if err := b.expect(kindHeader); err != nil {
 		return nil, err
 	}
-	if err := r.take(kindHeader, r.read); err != nil {
+	if err := b.decode(func(body *wire.Reader) { r.read(body, string(magic) == partMagic) }); err != nil {
 		return nil, err
 	}
-	if r.Charter > c.Version() || !c.Is(r.Reader, charter.Client) {
+	if r.Charter > c.Version() || !c.Is(r.Reader, charter.Client) || r.Part.Of > c.Shards() {
 		return nil, errors.New("the export's header does not fit its charter")
 	}
+	r.checker, r.query = charter.NewChecker(c), r.Query(c)
 	return r, nil
 }
 
@@ -104,84 +112,93 @@ func parseCharter(file []byte, trusted *charter.Charter) (*charter.Charter, erro
 // Union returns the export's own charter.
 func (r *Reader) Union() *charter.Charter { return r.checker.Charter() }
 
-func (r *Reader) advance() (err error) {
-	r.hashBefore = r.hash.Sum(r.hashBefore[:0])
-	r.kind, r.body, err = readBlock(r.from)
-	return err
+// peek returns the next block, once it is checked.
+func (r *Reader) peek() *block {
+	for !r.source.hasEnded && (len(r.ahead) == 0 || r.aheadBytes < 2*r.cores*stretchBytes) {
+		t := r.source.readStretch()
+		r.ahead, r.aheadBytes = append(r.ahead, t), r.aheadBytes+t.bytes
+		r.start(func() { t.check(r.checker, r.query) })
+	}
+	if len(r.ahead) == 0 {
+		return &block{err: errMisplaced}
+	}
+	<-r.ahead[0].checked
+	return r.ahead[0].blocks[0]
 }
 
-// take decodes the next block, which must be of that kind.
-func (r *Reader) take(kind byte, read func(*wire.Reader)) error {
-	if r.kind != kind {
-		return fmt.Errorf("%w: a block is missing or out of place", errDamaged)
+// take passes the next block, which must be of that kind.
+func (r *Reader) take(kind byte) (*block, error) {
+	b := r.peek()
+	if err := b.expect(kind); err != nil {
+		return nil, err
 	}
-	body := wire.NewReader(r.body)
-	if read(body); body.Done() != nil {
-		return fmt.Errorf("%w: %w", errDamaged, body.Err())
+	t := r.ahead[0]
+	if t.blocks = t.blocks[1:]; len(t.blocks) == 0 {
+		r.ahead, r.aheadBytes = slices.Delete(r.ahead, 0, 1), r.aheadBytes-t.bytes
 	}
-	return r.advance()
+	return b, nil
 }
 
 // ReadAll reads and checks the rest of the export. The visitor may be nil.
 func (r *Reader) ReadAll(visit Visitor) (*Report, error) {
-	q := r.Query(r.Union())
 	for _, shard := range r.Shards(r.Union()) {
-		if err := r.section(shard, q, visit); err != nil {
+		if err := r.section(shard, visit); err != nil {
 			return nil, fmt.Errorf("in shard %d: %w", shard, err)
 		}
 	}
-	if r.kind != KindEnd || !bytes.Equal(r.body, r.hashBefore) || fill(r.from, make([]byte, 1)) == nil {
-		return nil, errDamaged
+	if _, err := r.take(KindEnd); err != nil {
+		return nil, err
 	}
 	return r.summarize(), nil
 }
 
-func (r *Reader) section(shard charter.Shard, q *reference.Query, visit Visitor) error {
+func (r *Reader) section(shard charter.Shard, visit Visitor) error {
 	for start := ""; start != reference.EndOfKeys; {
-		page := new(Page)
-		if err := r.take(KindPage, func(body *wire.Reader) { page.Read(body, q) }); err != nil {
+		b, err := r.take(KindPage)
+		if err != nil {
 			return err
 		}
-		if err := page.Check(r.checker, shard, start, reference.WithValues); err != nil {
-			return err
+		if b.page.Epoch.Shard != shard || b.page.Claims[0].Start != start {
+			return errors.New("a page is missing or out of place")
 		}
-		for i := range page.Rows {
-			v, _ := reference.ParseVersion(page.Rows[i].Version) // the page has just parsed it
-			if err := r.versions(&Row{v, page.Rows[i].Value}, q.After, visit); err != nil {
+		for i := range b.rows {
+			if err := r.versions(&b.rows[i], visit); err != nil {
 				return err
 			}
 		}
-		start = page.End()
+		start = b.page.End()
 	}
 	return nil
 }
 
-// versions follows a key's versions back from its row. Each must be signed by its writer, so not even two firms can make one up.
-func (r *Reader) versions(row *Row, since uint64, visit Visitor) error {
-	key, count := row.Write.Key, 1
-	next, err := evidence.CheckVersions(r.checker, row.Link(), []*reference.Version{row.Version})
-	for first := row; err == nil && (first != nil || r.continues(next)); first = nil {
+// versions follows a key's versions back from its row.
+func (r *Reader) versions(row *Row, visit Visitor) error {
+	next, count := row.OfKey, 1
+	for first := row; first != nil || r.continues(next); first = nil {
 		earlier := new(evidence.History)
-		if next, err = r.earlier(earlier, next); err == nil && visit != nil {
-			err = visit(key, first, earlier)
+		if r.continues(next) {
+			b, err := r.take(KindEarlier)
+			if err != nil {
+				return err
+			}
+			earlier, next = &b.earlier, b.next
 		}
-		count += len(earlier.Versions)
+		if count += len(earlier.Versions); visit == nil {
+			continue
+		}
+		if err := visit(row.Write.Key, first, earlier); err != nil {
+			return err
+		}
 	}
-	r.report.Count(row, count, next.Revision > since)
-	return err
+	r.report.Count(row, count, next.Revision > r.Since)
+	return nil
 }
 
-// earlier takes the next block if it goes on from a link, and returns the link that follows.
-func (r *Reader) earlier(h *evidence.History, from reference.Link) (reference.Link, error) {
-	if !r.continues(from) {
-		return from, nil
-	}
-	if err := r.take(KindEarlier, func(body *wire.Reader) { body.Hash(); h.Read(body) }); err != nil {
-		return from, err
-	}
-	return evidence.CheckVersions(r.checker, from, h.Versions)
-}
-
+// continues reports whether the next block goes on from a link. One that no link leads to is left, and then stands where a page must.
 func (r *Reader) continues(from reference.Link) bool {
-	return r.kind == KindEarlier && bytes.HasPrefix(r.body, from.Hash[:])
+	if from.Revision == 0 {
+		return false
+	}
+	b := r.peek()
+	return b.kind == KindEarlier && b.newest == from
 }

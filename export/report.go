@@ -16,11 +16,14 @@ type Origin struct {
 	Name   string `json:"name"`            // the union's
 	Union  string `json:"union"`
 	Prefix []byte `json:"prefix_base64,omitempty"`
+	Part   Part   `json:"part,omitzero"`
 }
 
 // A Report says what a genuine export holds.
 type Report struct {
 	Origin
+	// Whole is the ID that an export of all shards would have. Parts that have the same one fit together.
+	Whole  string `json:"whole,omitempty"`
 	Scope  string `json:"scope"`
 	Keys   Scope  `json:"-"` // what Scope describes
 	Shards int    `json:"shards"`
@@ -52,17 +55,28 @@ func (p *Report) Count(row *Row, versions int, isCut bool) {
 	}
 }
 
-func (r *Reader) id(revision uint64) string {
-	union, q := r.Union().Union(), reference.Query{Spans: r.Spans(r.Union()), Through: revision}
-	return wire.Sum(q.Append(append([]byte(Magic), union[:]...))).String()
+func (r *Reader) id(revision uint64, part Part) string {
+	union, q := r.Union().Union(), reference.Query{Spans: r.query.Spans, Through: revision}
+	name := q.Append(append([]byte(Magic), union[:]...))
+	if !part.IsWhole() {
+		name = part.append(name)
+	}
+	return wire.Sum(name).String()
+}
+
+// Origin returns what the export says that it is of.
+func (r *Reader) Origin() Origin {
+	o := Origin{ID: r.id(r.Revision, r.Part), Name: r.Union().Name(), Union: r.Union().Union().String(), Prefix: r.Prefix, Part: r.Part}
+	if r.Since != 0 {
+		o.Since = r.id(r.Since, r.Part)
+	}
+	return o
 }
 
 func (r *Reader) summarize() *Report {
 	p, c := &r.report, r.Union()
-	p.Keys = r.Scope
-	p.Origin = Origin{ID: r.id(r.Revision), Name: c.Name(), Union: c.Union().String(), Prefix: r.Prefix}
-	if r.Since != 0 {
-		p.Since = r.id(r.Since)
+	if p.Keys, p.Origin = r.Scope, r.Origin(); !r.Part.IsWhole() {
+		p.Whole = r.id(r.Revision, Part{})
 	}
 	p.Scope, p.Shards, p.Revision, p.Time = r.Describe(c), len(r.Shards(c)), r.Revision, reference.Time(r.Revision).Wall()
 	return p
@@ -81,6 +95,9 @@ func (p *Report) String() string {
 	}
 	if p.Reserved > 0 {
 		text += fmt.Sprintf("Besides, it holds %d records that earlier imports wrote for themselves.\n", p.Reserved)
+	}
+	if !p.Part.IsWhole() {
+		return text + fmt.Sprintf("Its shards are as of revision %d, which stands for %s.", p.Revision, p.Time.Format(evidence.TimeLayout))
 	}
 	return text + fmt.Sprintf("All shards are as of revision %d, which stands for %s. It splits no transaction.", p.Revision, p.Time.Format(evidence.TimeLayout))
 }

@@ -13,11 +13,12 @@ import (
 // MaxPrefix bounds the prefix of a listing or an export. It leaves room for the keys that are made from it.
 const MaxPrefix = reference.MaxKey - 128
 
-// A Scope is the keys with a prefix that a client may read, by one version of the charter.
+// A Scope is the keys with a prefix that a client may read, by one version of the charter, in a part of the shards.
 type Scope struct {
 	Reader  charter.ID
 	Charter int
 	Prefix  []byte
+	Part    Part
 }
 
 func (s *Scope) append(b []byte) []byte {
@@ -25,17 +26,17 @@ func (s *Scope) append(b []byte) []byte {
 }
 
 func (s *Scope) read(r *wire.Reader) {
-	*s = Scope{charter.ID(r.Uint32()), int(r.UintBelow(1 << 31)), r.Bytes(MaxPrefix)}
+	*s = Scope{Reader: charter.ID(r.Uint32()), Charter: int(r.UintBelow(1 << 31)), Prefix: r.Bytes(MaxPrefix)}
 }
 
 // Has reports whether a key is in the scope. Here and below, c must have the scope's version.
 func (s *Scope) Has(c *charter.Charter, key []byte) bool {
-	return bytes.HasPrefix(key, s.Prefix) && c.At(s.Charter).May(s.Reader, charter.Read, key)
+	return bytes.HasPrefix(key, s.Prefix) && s.Part.Has(c.ShardOf(key)) && c.At(s.Charter).May(s.Reader, charter.Read, key)
 }
 
 // Shards returns those that may have a key of the scope, in order. A prefix with a whole tag has only one.
 func (s *Scope) Shards(c *charter.Charter) []charter.Shard {
-	return reference.Prefix(s.Prefix).Shards(c)
+	return slices.DeleteFunc(reference.Prefix(s.Prefix).Shards(c), func(shard charter.Shard) bool { return !s.Part.Has(shard) })
 }
 
 // Spans returns the keys of the scope as the fewest spans, in order.
@@ -45,7 +46,7 @@ func (s *Scope) Spans(c *charter.Charter) reference.Spans {
 
 // IsThatOf reports whether the scope is exactly what a client may read under its prefix, by the newest version of c.
 func (s *Scope) IsThatOf(c *charter.Charter, client charter.ID) bool {
-	now := Scope{client, c.Version(), s.Prefix}
+	now := Scope{Reader: client, Charter: c.Version(), Prefix: s.Prefix}
 	return slices.Equal(s.Spans(c), now.Spans(c))
 }
 
@@ -54,6 +55,9 @@ func (s *Scope) Describe(c *charter.Charter) string {
 	text := "all keys"
 	if len(s.Prefix) > 0 {
 		text = fmt.Sprintf("the keys that begin with %q", s.Prefix)
+	}
+	if !s.Part.IsWhole() {
+		text = fmt.Sprintf("part %s of %s", s.Part, text)
 	}
 	if !c.At(s.Charter).MayReadAll(s.Reader, s.Prefix) {
 		text += fmt.Sprintf(", but only those that %s may read by version %d of the charter", c.Called(s.Reader), s.Charter)

@@ -32,6 +32,9 @@ func verifyBooks(charterPath string, paths []string) report {
 			return r
 		}
 		found := r.Exports[0]
+		if !found.Part.IsWhole() {
+			return noVerdict(fmt.Errorf("--books needs exports of all shards, and %s has only part %s: export the books' prefix without --part", path, found.Part))
+		}
 		if all.Exports = append(all.Exports, found); found.Since != "" || found.Revision != all.Exports[0].Revision {
 			return noVerdict(fmt.Errorf("--books needs full exports of one revision: take %s again with --revision %d", path, all.Exports[0].Revision))
 		}
@@ -43,7 +46,7 @@ func verifyBooks(charterPath string, paths []string) report {
 				audits = append(audits, audit{Book: book})
 			}
 		}
-		if err := addUp(c, series{charterPath, []string{path}, r.Exports}, audits); err != nil {
+		if err := addUp(c, r.parts[0], audits); err != nil {
 			return noVerdict(fmt.Errorf("%s: %w", path, err))
 		}
 	}
@@ -51,7 +54,7 @@ func verifyBooks(charterPath string, paths []string) report {
 }
 
 // addUp fills in the numbers for which one export has all the keys.
-func addUp(c *charter.Charter, s series, audits []audit) error {
+func addUp(c *charter.Charter, s *series, audits []audit) error {
 	spans := s.found[0].Keys.Spans(c)
 	type sum struct {
 		of     reference.Spans
@@ -68,7 +71,7 @@ func addUp(c *charter.Charter, s series, audits []audit) error {
 		count(reference.Prefix(audits[i].Prefix), &audits[i].total)
 		count(reference.Only(audits[i].IssuedKey), &audits[i].issued)
 	}
-	return s.eachRecord(func(key []byte, row *export.Row) error {
+	return s.eachRecord(c, func(key []byte, row *export.Row) error {
 		if i := slices.IndexFunc(sums, func(s sum) bool { return s.of.Has(key) }); i >= 0 {
 			return addAmount(sums[i].amount, key, row)
 		}

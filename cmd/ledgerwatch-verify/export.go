@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -32,6 +33,7 @@ type keySearch struct {
 	values  []evidence.StoredValue
 	missing map[uint64]bool // the revisions that a version names, and whether they are in no export
 	outside string          // the scope of an export that is not of the key
+	first   *export.Header  // that of the first export whose part has the key's shard
 }
 
 func (s *keySearch) add(c *charter.Charter, v *reference.Version, salt evidence.Salt) {
@@ -44,7 +46,7 @@ func (s *keySearch) add(c *charter.Charter, v *reference.Version, salt evidence.
 	}
 }
 
-// verifyExports checks exports that each continue the one before. If a key is given, it lists that key's versions in them.
+// verifyExports checks exports that each continue the one before of the same part. If a key is given, it lists that key's versions in them.
 func verifyExports(charterPath string, paths []string, key, valuePath string) report {
 	c, err := readCharter(charterPath)
 	if err != nil {
@@ -52,10 +54,10 @@ func verifyExports(charterPath string, paths []string, key, valuePath string) re
 	}
 	r := report{Verdict: "genuine", Exit: exitGenuine, Kind: "export"}
 	search := &keySearch{Timeline: evidence.Timeline{Key: []byte(key), Shard: c.ShardOf([]byte(key))}, missing: map[uint64]bool{}}
-	for i, path := range paths {
-		found, err := readExport(c, path, search.visitor)
-		if err == nil && i > 0 && found.Since != r.Exports[i-1].ID {
-			err = fmt.Errorf("it does not continue %s: give exports in the order in which they were taken, with none left out", paths[i-1])
+	for _, path := range paths {
+		found, err := readExport(c, path, 1, search.visitor)
+		if err == nil {
+			r.parts, err = r.parts.with(path, found)
 		}
 		if _, isUnreadable := errors.AsType[*fs.PathError](err); isUnreadable || errors.Is(err, export.ErrOtherFormat) || evidence.IsUndecided(err) {
 			return noVerdict(fmt.Errorf("%s: %w", path, err))
@@ -65,11 +67,17 @@ func verifyExports(charterPath string, paths []string, key, valuePath string) re
 		r.Exports = append(r.Exports, found)
 		r.Text = strings.TrimSpace(fmt.Sprintf("%s\n\n%s is a genuine export, which proves no server guilty.\n%s", r.Text, path, found))
 	}
+	if !r.parts[0].part().IsWhole() {
+		r.Text += "\n\n" + r.parts.describe()
+		r.Whole = new(r.parts.lack() == nil)
+	}
 	switch {
 	case key == "" && valuePath != "":
 		return noVerdict(errors.New("with exports, --value needs --key"))
 	case key == "":
 		return r
+	case search.first == nil:
+		return noVerdict(fmt.Errorf("key %q is in shard %d, which none of these parts has", key, search.Shard))
 	case search.outside != "":
 		return noVerdict(fmt.Errorf("the export is of %s, and so not of key %q", search.outside, key))
 	}
@@ -77,7 +85,8 @@ func verifyExports(charterPath string, paths []string, key, valuePath string) re
 	return r.withValue(search.values, valuePath)
 }
 
-func readExport(c *charter.Charter, path string, visitor func(*export.Reader) export.Visitor) (*export.Report, error) {
+// readExport reads one of so many exports that share the processors.
+func readExport(c *charter.Charter, path string, among int, visitor func(*export.Reader) export.Visitor) (*export.Report, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -87,10 +96,17 @@ func readExport(c *charter.Charter, path string, visitor func(*export.Reader) ex
 	if err != nil {
 		return nil, err
 	}
+	r.Spread(runtime.GOMAXPROCS(0)/among, func(task func()) { go task() })
 	return r.ReadAll(visitor(r))
 }
 
 func (s *keySearch) visitor(r *export.Reader) export.Visitor {
+	if !r.Part.Has(s.Shard) {
+		return nil
+	}
+	if s.first == nil {
+		s.first = new(r.Header)
+	}
 	if !r.Has(r.Union(), s.Key) {
 		s.outside = r.Describe(r.Union())
 	}
@@ -113,7 +129,7 @@ func (s *keySearch) describe(r *report) {
 	switch {
 	case len(s.Writes) > 0:
 		r.Text += fmt.Sprintf("\n\nThe versions of key %q:", s.Key)
-	case r.Exports[0].Since != "":
+	case s.first.Since != 0:
 		r.Text += fmt.Sprintf("\n\nKey %q had not changed since the earlier export.", s.Key)
 	default:
 		r.Text += fmt.Sprintf("\n\nKey %q had never been written.", s.Key)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -9,18 +10,76 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/transfer"
 )
 
-func TestExports(t *testing.T) {
+// exporter starts a union of two shards and its gateway, in a folder of its own.
+func exporter(t *testing.T) (*labtest.Local, *transfer.Gateway) {
 	t.Chdir(t.TempDir())
-	u, ctx := labtest.InProcess(t, 4, 4, 1, 2), labtest.Context(t)
+	u := labtest.InProcess(t, 4, 4, 1, 2)
 	door := must(gateway.Open(gateway.Config{Charter: u.Charter, Key: chartertest.Key("c1"), Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0"}))
 	labtest.Background(t, door.Run)
 	g := &transfer.Gateway{URL: "http://" + door.HTTPAddress(), Transport: http.DefaultTransport, Patience: labtest.Patience, Parallel: 2}
-	must(g, g.Connect(ctx))
+	return u, must(g, g.Connect(labtest.Context(t)))
+}
+
+func TestExportsInParts(t *testing.T) {
+	u, g := exporter(t)
+	c, ctx := u.Client("c1"), labtest.Context(t)
+	must(0, os.WriteFile("charter", u.Charter.File(), 0o600))
+	var keys [2]string
+	for i := 0; keys[0] == "" || keys[1] == ""; i++ {
+		key := fmt.Sprint("n/", i)
+		keys[u.Charter.ShardOf([]byte(key))] = key
+	}
+	hold := func(first, second string) {
+		must(c.Put(ctx, []byte(keys[0]), []byte(first)))
+		must(c.Put(ctx, []byte(keys[1]), []byte(second)))
+	}
+	take := func(o transfer.ExportOptions) { must(g.Export(ctx, o)) }
+	hold("100", "0")
+	take(transfer.ExportOptions{Path: "1", Part: export.Part{Number: 1, Of: 2}})
+	hold("30", "70")
+	take(transfer.ExportOptions{Path: "2", Part: export.Part{Number: 2, Of: 2}})
+	end := must(c.Snapshot(ctx))
+	take(transfer.ExportOptions{Path: "1b", Since: "1", Revision: end})
+	take(transfer.ExportOptions{Path: "2b", Since: "2", Revision: end})
+	take(transfer.ExportOptions{Path: "other", Prefix: []byte("x"), Part: export.Part{Number: 2, Of: 2}, Revision: end})
+	take(transfer.ExportOptions{Path: "all", Revision: end})
+	for _, c := range []struct {
+		line string
+		exit int
+		says string
+	}{
+		{"1 2 1b 2b", exitGenuine, "\nWHOLE"},
+		{"2 2b 1 1b --json", exitGenuine, `"whole":true`},
+		{"1 2 1b 2b --sum", exitGenuine, "100\n"},
+		{"1 2 --json", exitGenuine, `"whole":false`},
+		{"1 2", exitGenuine, "may split a transaction"},
+		{"1 2 --sum", exitNoVerdict, "different revisions"},
+		{"1 1b --sum", exitNoVerdict, "part 2/2 is missing"},
+		{"1 1b 2b --records", exitNoVerdict, "2b has only what changed"},
+		{"1 1b other --sum", exitNoVerdict, "different keys"},
+		{"1 1", exitInvalid, "does not continue"},
+		{"all 1b", exitInvalid, "in another way"},
+		{"1 --books", exitNoVerdict, "only part 1/2"},
+		{"1 --key " + keys[1], exitNoVerdict, "none of these parts"},
+		{"1 2 --key " + keys[1], exitGenuine, "put 2 bytes"},
+		{"1 2b --key " + keys[1], exitGenuine, "had not changed"},
+	} {
+		var said strings.Builder
+		if exit := run(strings.Fields("--charter charter "+c.line), &said, &said); exit != c.exit || !strings.Contains(said.String(), c.says) {
+			t.Errorf("%s: exit %d, want %d and %q in:\n%s", c.line, exit, c.exit, c.says, &said)
+		}
+	}
+}
+
+func TestExports(t *testing.T) {
+	u, g := exporter(t)
+	ctx := labtest.Context(t)
 	c, before := u.Client("c1"), ""
 	for _, day := range []string{"monday", "tuesday", "wednesday"} {
 		must(c.Put(ctx, []byte("a/1"), []byte(day+" morning")))

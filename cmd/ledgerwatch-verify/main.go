@@ -30,7 +30,9 @@ of these files may be in base64, alone or within a header, JSON or a letter.
 HISTORY is a record's history, and each PAGE goes further back than the file
 before it. With --value, it also says which versions had that file's bytes.
 
-Each EXPORT continues the one before it. --key lists one key's versions in them.
+Each EXPORT continues the one before it. Of exports in parts, each continues the
+one before of its part, and the verdict says whether together they are whole.
+--key lists one key's versions in them.
 --records prints each record that existed at the last one's revision, as a line of
 JSON, if all are genuine. --sum prints only the exact sum of their values, which
 must all be whole numbers. With either, the verdict goes to standard error.
@@ -90,12 +92,8 @@ func run(args []string, stdout, stderr io.Writer) int {
 		r = verify(*charterPath, paths, *key, *valuePath)
 	}
 	if *records || *sum {
-		show := series.printRecords
-		if *sum {
-			show = series.printSum
-		}
 		if r.Exit == exitGenuine || r.Exit == exitGuilty {
-			if err := show(series{*charterPath, paths, r.Exports}, stdout); err != nil {
+			if err := showRecords(*charterPath, r.parts, *sum, stdout); err != nil {
 				r = noVerdict(err)
 			}
 		}
@@ -111,6 +109,17 @@ func run(args []string, stdout, stderr io.Writer) int {
 		fmt.Fprintln(stdout, r.Text)
 	}
 	return r.Exit
+}
+
+func showRecords(charterPath string, of parts, onlySum bool, to io.Writer) error {
+	c, err := readCharter(charterPath)
+	switch {
+	case err != nil:
+		return err
+	case onlySum:
+		return of.printSum(c, to)
+	}
+	return of.printRecords(c, to)
 }
 
 // nonEmpty adds a string flag that refuses what an unset variable gives, since a check would then be left out.

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -20,26 +19,24 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-// A series is some exports that are known to be genuine, and to continue each other.
-type series struct {
-	charterPath string
-	paths       []string
-	found       []*export.Report
+// eachRecord visits the records that existed at the last exports' revision, a part at a time.
+func (ps parts) eachRecord(c *charter.Charter, visit func(key []byte, row *export.Row) error) error {
+	if err := ps.lack(); err != nil {
+		return fmt.Errorf("--records and --sum go only with a full export, and any that continue it: %w", err)
+	}
+	for _, s := range ps {
+		if err := s.eachRecord(c, visit); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// eachRecord visits the records that existed at the last export's revision.
-// All the files are in the order of shards and then of keys, so it merges them, and holds one page of each.
-func (s series) eachRecord(visit func(key []byte, row *export.Row) error) error {
-	if len(s.found) == 0 || s.found[0].Since != "" {
-		return errors.New("--records and --sum go only with a full export, and any that continue it")
-	}
-	c, err := readCharter(s.charterPath)
-	if err != nil {
-		return err
-	}
+// eachRecord merges the files, which are all in the order of shards and then of keys. It holds a few pages of each.
+func (s *series) eachRecord(c *charter.Charter, visit func(key []byte, row *export.Row) error) error {
 	files := make([]*cursor, len(s.paths))
 	for i, path := range s.paths {
-		files[i] = openCursor(c, path)
+		files[i] = openCursor(c, path, len(s.paths))
 		defer files[i].stop()
 	}
 	slices.Reverse(files) // of equal rows, MinFunc then takes the newest
@@ -83,10 +80,10 @@ type cursor struct {
 	stop func()
 }
 
-func openCursor(c *charter.Charter, path string) *cursor {
+func openCursor(c *charter.Charter, path string, among int) *cursor {
 	f := new(cursor)
 	f.next, f.stop = iter.Pull(func(yield func(placedRow) bool) {
-		_, f.err = readExport(c, path, func(r *export.Reader) export.Visitor {
+		_, f.err = readExport(c, path, among, func(r *export.Reader) export.Visitor {
 			return func(key []byte, row *export.Row, _ *evidence.History) error {
 				if row != nil && !yield(placedRow{row, r.Union().ShardOf(key)}) {
 					return io.EOF // nobody looks at the error any more
@@ -100,18 +97,18 @@ func openCursor(c *charter.Charter, path string) *cursor {
 }
 
 // printRecords writes a line of JSON for each record.
-func (s series) printRecords(to io.Writer) error {
+func (ps parts) printRecords(c *charter.Charter, to io.Writer) error {
 	out := bufio.NewWriter(to)
-	if err := s.eachRecord(func(key []byte, row *export.Row) error { return printRecord(out, key, row) }); err != nil {
+	if err := ps.eachRecord(c, func(key []byte, row *export.Row) error { return printRecord(out, key, row) }); err != nil {
 		return err
 	}
 	return out.Flush()
 }
 
 // printSum writes the exact sum of the records' values, which may need over 64 bits. It leaves no record out.
-func (s series) printSum(to io.Writer) error {
+func (ps parts) printSum(c *charter.Charter, to io.Writer) error {
 	sum := new(big.Int)
-	err := s.eachRecord(func(key []byte, row *export.Row) error { return addAmount(sum, key, row) })
+	err := ps.eachRecord(c, func(key []byte, row *export.Row) error { return addAmount(sum, key, row) })
 	if err == nil {
 		_, err = fmt.Fprintln(to, sum)
 	}

@@ -19,18 +19,21 @@ const (
 
 // A report is the verdict, in the form that --json prints.
 type report struct {
-	Verdict  string             `json:"verdict"` // guilty, genuine, open, cleared, invalid or none
-	Kind     string             `json:"kind,omitempty"`
-	Server   string             `json:"server,omitempty"`
-	Firm     string             `json:"firm,omitempty"`
-	Guilt    *guilty            `json:"guilt,omitempty"`
-	History  *evidence.Timeline `json:"history,omitempty"`
-	Exports  []*export.Report   `json:"exports,omitempty"`
-	Holding  []string           `json:"value_revisions,omitzero"`     // with --value
-	Untested []string           `json:"untested_revisions,omitempty"` // with --value: those that come with no salt
-	Unproven []string           `json:"unproven_revisions,omitempty"` // with --value: those that only a receipt from before rules 4 names
-	Text     string             `json:"text"`
-	Exit     int                `json:"exit"`
+	Verdict string             `json:"verdict"` // guilty, genuine, open, cleared, invalid or none
+	Kind    string             `json:"kind,omitempty"`
+	Server  string             `json:"server,omitempty"`
+	Firm    string             `json:"firm,omitempty"`
+	Guilt   *guilty            `json:"guilt,omitempty"`
+	History *evidence.Timeline `json:"history,omitempty"`
+	Exports []*export.Report   `json:"exports,omitempty"`
+	// Whole says whether exports of parts have all shards in full, as of one revision.
+	Whole    *bool    `json:"whole,omitempty"`
+	parts    parts    // the exports
+	Holding  []string `json:"value_revisions,omitzero"`     // with --value
+	Untested []string `json:"untested_revisions,omitempty"` // with --value: those that come with no salt
+	Unproven []string `json:"unproven_revisions,omitempty"` // with --value: those that only a receipt from before rules 4 names
+	Text     string   `json:"text"`
+	Exit     int      `json:"exit"`
 }
 
 type guilty struct {

@@ -29,8 +29,7 @@ All shards are read at one revision, which splits no transaction.
 Two firms sign for each page of keys, so no server can leave one out.`,
 	}
 	var l transfer.Listing
-	b, flags := bulkFlags(cmd, 8, "shards are read"), cmd.Flags()
-	_ = flags.MarkHidden("parallel") // older scripts give it, but the gateway reads all shards at once
+	b, flags := bulkFlags(cmd, 32, "shards are read"), cmd.Flags()
 	prefix := flags.String("prefix", "", "only keys that begin with `P`")
 	revisionFlag(cmd, &l.Revision, "revision", "as the records were at revision `N`, and not now")
 	// This saves a get for each key. Off by default, as scripts expect keys alone, and values may be large. Nothing was measured, and it

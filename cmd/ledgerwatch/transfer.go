@@ -61,7 +61,7 @@ func (b *bulk) run(cmd *cobra.Command, work func(*transfer.Gateway) error) error
 			case <-done:
 				return
 			case <-ticks:
-				fmt.Fprintf(cmd.ErrOrStderr(), "%d keys after %.0f s\n", g.Keys.Load(), time.Since(began).Seconds())
+				fmt.Fprintf(cmd.ErrOrStderr(), "%s, after %.0f s\n", &g.Progress, time.Since(began).Seconds())
 			}
 		}
 	})
@@ -80,13 +80,16 @@ func exportCommand() *cobra.Command {
 on serving. ledgerwatch-verify checks the file offline, and import loads it into another union.
 It names no key outside --prefix, and none that the gateway may not read.
 
-All shards are read at one revision, which splits no transaction.`,
+All shards are read at one revision, which splits no transaction.
+
+Take a large union in parts, on any machines and at any times. Then continue each
+with --since and the same --revision, and together they are as of that one.`,
 		Example: `  ledgerwatch export --out monday.export
   ledgerwatch export --out tuesday.export --since monday.export
   ledgerwatch-verify --charter union.json monday.export tuesday.export`,
 	}
 	var o transfer.ExportOptions
-	b, flags := bulkFlags(cmd, 8, "shards are read"), cmd.Flags()
+	b, flags := bulkFlags(cmd, 32, "shards are read"), cmd.Flags()
 	flags.StringVarP(&o.Path, "out", "o", "", "the `FILE` to write (required)")
 	_ = cmd.MarkFlagRequired("out") // fails only if there is no such flag
 	prefix := flags.String("prefix", "", "only keys that begin with `P`")
@@ -96,14 +99,14 @@ All shards are read at one revision, which splits no transaction.`,
 	// This saves reading again what an interrupted export has. Off by default, as it is then at the earlier run's revision. Give it
 	// after a long export was cut short. The time saved was not measured (journal/range-claims.md).
 	flags.BoolVar(&o.Resume, "resume", false, "keep the shards that an interrupted export to the same file has finished")
-	part := flags.String("part", "", "fetch only share `I/N` of the shards, into FILE.partial; needs --revision")
+	flags.Func("part", "only share `I/N` of the shards, in a file that is checked, continued and imported by itself", func(text string) error {
+		return o.Part.UnmarshalText([]byte(text))
+	})
 	cmd.MarkFlagsMutuallyExclusive("prefix", "since")
+	cmd.MarkFlagsMutuallyExclusive("part", "since")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if o.Prefix, o.Lines = []byte(*prefix), *format == "jsonl"; !o.Lines && *format != "signed" {
 			return cli.UsageError("--format takes signed or jsonl")
-		}
-		if _, _ = fmt.Sscanf(*part, "%d/%d", &o.Part, &o.Parts); cmd.Flags().Changed("part") && (o.Parts < 1 || *part != fmt.Sprintf("%d/%d", o.Part, o.Parts)) {
-			return cli.UsageError("--part takes a share such as 2/8")
 		}
 		var saved *export.Report
 		began := time.Now()
@@ -112,10 +115,6 @@ All shards are read at one revision, which splits no transaction.`,
 			return err
 		}); err != nil {
 			return err
-		}
-		if saved == nil {
-			return cli.Report(cmd, map[string]string{"part": *part, "folder": o.Path + ".partial"}, fmt.Sprintf(
-				"Part %s is in %s.partial, unchecked. Copy all the parts' numbered files into one such folder, and finish there with --resume.\n", *part, o.Path))
 		}
 		info, err := os.Stat(o.Path)
 		if err != nil {
@@ -151,7 +150,7 @@ let no other client write under its prefix.
 The records get new revisions, and the gateway's client as their writer.
 ledgerwatch history shows their old versions too.`,
 	}
-	b := bulkFlags(cmd, 4, "batches of up to 512 writes are under way")
+	b := bulkFlags(cmd, 16, "batches of up to 512 writes are under way")
 	source := cmd.Flags().String("charter", "", "the `FILE` with the charter of the union that the export must be from")
 	input := cli.Input(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {

@@ -67,6 +67,7 @@ func (g *Gateway) routes() map[string]route {
 		"POST " + SnapshotPath: g.failingOver(g.serveSnapshot),
 
 		"POST /v1/shards/{shard}/page": g.failingOver(g.servePage),
+		"POST /v1/shards/{shard}/keys": g.failingOver(g.serveKeys),
 		"POST " + LoadPath:             g.serveLoad,
 
 		"POST " + TxnPath:       g.serveTxn,

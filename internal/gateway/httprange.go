@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"unicode/utf8"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/reference"
@@ -81,10 +82,11 @@ type Record struct {
 // Key returns the record's key.
 func (r *Record) Key() []byte { return Value{r.KeyText, r.KeyOther}.Bytes() }
 
-func (g *Gateway) spellRecord(r *client.Record, keyOnly bool) Record {
+// SpellRecord returns a record as JSON is to have it.
+func SpellRecord(c *charter.Charter, r *client.Record, keyOnly bool) Record {
 	key := SpellValue(r.Key)
 	spelt := Record{KeyText: key.Text, KeyOther: key.Other, Deleted: r.Deleted(), Revision: r.Revision, Created: r.Created, Version: r.Version}
-	if writer := g.charter().Member(r.Writer); writer != nil {
+	if writer := c.Member(r.Writer); writer != nil {
 		spelt.Writer = writer.Name
 	}
 	if !keyOnly && !r.Deleted() {
@@ -208,7 +210,7 @@ func (g *Gateway) serveRange(w http.ResponseWriter, r *http.Request) *Problem {
 		if !front.Hold(w, spellingCost(page.Records[i].Key)+spellingCost(page.Records[i].Value)) {
 			return front.ErrCrowded
 		}
-		listing.Records[i] = g.spellRecord(&page.Records[i], wanted.KeysOnly)
+		listing.Records[i] = SpellRecord(g.charter(), &page.Records[i], wanted.KeysOnly)
 	}
 	return sendJSON(w, listing)
 }
@@ -242,7 +244,7 @@ func (g *Gateway) serveOld(w http.ResponseWriter, r *http.Request, op client.Op)
 	}
 	record := &page.Records[0]
 	w.Header().Set("ETag", front.ETag(record.Revision))
-	w.Header().Set(WriterHeader, g.spellRecord(record, true).Writer)
+	w.Header().Set(WriterHeader, SpellRecord(g.charter(), record, true).Writer)
 	return send(w, "application/octet-stream", record.Value)
 }
 

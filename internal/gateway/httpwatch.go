@@ -71,7 +71,7 @@ func (g *Gateway) serveWatch(w http.ResponseWriter, r *http.Request) *Problem {
 		extra := 0
 		for i := range b.Changes {
 			extra += spellingCost(b.Changes[i].Key) + spellingCost(b.Changes[i].Value)
-			line.Changes[i] = g.spellRecord(&b.Changes[i].Record, false)
+			line.Changes[i] = SpellRecord(g.charter(), &b.Changes[i].Record, false)
 		}
 		if extra > 0 && !front.Account(w).Take(extra) {
 			return feed.ErrCrowded

@@ -76,10 +76,10 @@ func (c *loading) otherBookmark(q *reference.Request) []byte {
 	if end < 0 || c.newest == 0 {
 		return nil
 	}
-	union := string(c.bookmark[end+len(BookmarkInfix):])
+	union := c.series[:min(len(c.series), len(c.bookmark)-end-len(BookmarkInfix))] // a part's bookmark has a hash of the same length in its place
 	for n := range min(len(q.Key), export.MaxPrefix) + 1 {
 		if hasMark(q, union+string(q.Key[:n])) {
-			return slices.Concat(q.Key[:n], c.bookmark[end:])
+			return slices.Concat(q.Key[:n], []byte(BookmarkInfix+union))
 		}
 	}
 	return nil

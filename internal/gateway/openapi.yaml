@@ -373,6 +373,24 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "403": {$ref: "#/components/responses/Denied"}
         "503": {$ref: "#/components/responses/Refused"}
+  /v1/shards/{shard}/keys:
+    post:
+      operationId: keys
+      tags: [records]
+      summary: A range of a shard's keys at a revision, with no values. `ledgerwatch list` calls this.
+      parameters:
+        - {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - {name: limit, in: query, description: "On the keys. No answer has over 512.", schema: {type: integer, minimum: 1, default: 1000}}
+      requestBody:
+        description: A query, as package reference defines it, and then the range's start.
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: The range's end and its records, as `gateway.ParseKeys` reads them.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "503": {$ref: "#/components/responses/Refused"}
   /v1/load:
     post:
       operationId: load

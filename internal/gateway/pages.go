@@ -23,35 +23,98 @@ const pageBytes = 2 << 20
 
 var errQuery = Invalid.Because("that does not ask for a page of a shard: use `ledgerwatch export`")
 
-// servePage gives one of the pages of which package transfer makes an export. The body is a query, and then the page's start as a string.
-// With the parameter earlier, a list of [Earlier] follows the page.
-func (g *Gateway) servePage(w http.ResponseWriter, r *http.Request) *Problem {
+// A pageWish is a request for one shard's page. Its body is a query, and then the page's start as a string.
+type pageWish struct {
+	shard charter.Shard
+	query reference.Query
+	start string
+}
+
+// admitPage reads a request for a page, and holds room for that if the caller may have it.
+func (g *Gateway) admitPage(w http.ResponseWriter, r *http.Request) (*pageWish, *Problem) {
 	shard, err := strconv.ParseUint(r.PathValue("shard"), 10, 31)
 	body, problem := front.ReadBody(w, r, reference.MaxQuery+2*reference.MaxPosition, errQuery)
-	var q reference.Query
-	fields := wire.NewReader(body)
-	q.Read(fields)
-	start := fields.Bytes(reference.MaxPosition)
+	wish, fields := &pageWish{shard: charter.Shard(shard)}, wire.NewReader(body)
+	wish.query.Read(fields)
+	wish.start = string(fields.Bytes(reference.MaxPosition))
 	if problem != nil || err != nil || fields.Done() != nil {
-		return cmp.Or(problem, errQuery)
+		return nil, cmp.Or(problem, errQuery)
 	}
-	if problem := g.permitRead(front.Account(w), q.Spans...); problem != nil {
-		return problem
+	if problem := g.permitRead(front.Account(w), wish.query.Spans...); problem != nil {
+		return nil, problem
 	}
 	if !front.Hold(w, pageBytes) {
-		return front.ErrCrowded
+		return nil, front.ErrCrowded
+	}
+	return wish, nil
+}
+
+// serveKeys gives one of the pages of which package transfer makes a long listing, as [ParseKeys] reads it.
+func (g *Gateway) serveKeys(w http.ResponseWriter, r *http.Request) *Problem {
+	query, problem := front.Query(r, "limit")
+	limit, err := strconv.Atoi(cmp.Or(query.Get("limit"), strconv.Itoa(defaultLimit)))
+	if problem != nil || err != nil || limit < 1 {
+		return cmp.Or(problem, errQuery)
+	}
+	wish, problem := g.admitPage(w, r)
+	if problem != nil {
+		return problem
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
 	defer cancel()
-	page, err := g.client.Page(ctx, charter.Shard(shard), q, string(start))
+	keys, err := g.client.Keys(ctx, wish.shard, wish.query, wish.start, limit)
 	if err != nil {
 		return explain(client.Get, false, err)
 	}
-	body = page.Append(nil)
+	return send(w, "application/octet-stream", appendKeys(nil, keys))
+}
+
+func appendKeys(b []byte, keys *client.ShardKeys) []byte {
+	return wire.AppendList(reference.AppendBound(b, keys.End), keys.Records, func(r *client.Record, b []byte) []byte {
+		b = wire.AppendUint(wire.AppendBytes(b, r.Key), r.Revision)
+		return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, r.Created), r.Version), r.Writer)
+	})
+}
+
+// ParseKeys decodes a page of a shard's keys.
+//
+//	keys = bound, list of (key revision created version writer)
+func ParseKeys(body []byte) (*client.ShardKeys, error) {
+	r := wire.NewReader(body)
+	keys := &client.ShardKeys{End: reference.ReadBound(r)}
+	keys.Records = wire.ReadList(r, client.MaxKeys, func(k *client.Record, r *wire.Reader) {
+		*k = client.Record{Key: r.Bytes(reference.MaxKey), Revision: r.Uint(), Created: r.Uint(), Version: r.Uint(), Writer: charter.ID(r.Uint32())}
+	})
+	return keys, r.Done()
+}
+
+// servePage gives one of the pages of which package transfer makes an export. With the parameter earlier, a list of [Earlier] follows it.
+func (g *Gateway) servePage(w http.ResponseWriter, r *http.Request) *Problem {
+	wish, problem := g.admitPage(w, r)
+	if problem != nil {
+		return problem
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
+	defer cancel()
+	page, err := g.client.Page(ctx, wish.shard, wish.query, wish.start)
+	if err != nil {
+		return explain(client.Get, false, err)
+	}
+	body := page.Append(make([]byte, 0, roomForPage(page)))
 	if r.URL.Query().Has("earlier") {
-		body = wire.AppendList(body, g.fetchEarlier(ctx, w, page.Rows, q.After), (*Earlier).Append)
+		body = wire.AppendList(body, g.fetchEarlier(ctx, w, page.Rows, wish.query.After), (*Earlier).Append)
 	}
 	return send(w, "application/octet-stream", body)
+}
+
+// roomForPage returns about the length of a page's encoding, so that its buffer need not be copied as it grows.
+func roomForPage(p *evidence.Page) int {
+	const besideRows, besideKey = 8 << 10, 48
+	room := besideRows
+	for i := range p.Rows {
+		room += p.Rows[i].Size() + len(p.Claims)*(len(p.Rows[i].Key)+besideKey)
+	}
+	return room
 }
 
 // An Earlier is the first of the versions before a page's row.

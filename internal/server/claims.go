@@ -108,7 +108,8 @@ func (r *readers) step() {
 	}
 	isLate := func() bool { return r.n.setup.Now()-began >= claimSlice }
 	for a := r.next(); a != nil; a = r.next() {
-		if r.n.store.WalkMany(func() { r.answer(a, clock, isLate) }); isLate() {
+		// A walk that began late would be cut short, and the other member's longer claim would be wasted.
+		if r.n.store.WalkMany(func() { r.answer(a, clock, isLate) }); r.n.setup.Now()-began >= claimSlice/2 {
 			r.wake()
 			break
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/reference"
@@ -300,16 +299,47 @@ func nextOnGrid(revision uint64, step time.Duration) uint64 {
 	return (revision/uint64(step) + 1) * uint64(step)
 }
 
+// A page ends with the shorter of its two claims, and the rest of the longer was made in vain. So it asks for no more than
+// a member usually reads in one turn: pageLines with values, and MaxKeys without.
+const pageLines, MaxKeys = 256, 512
+
 // Page reads what a query picks in one shard, from a position on, with the values and both claims.
 func (s *Session) Page(shard charter.Shard, q reference.Query, start string, timeout time.Duration, done func(*export.Page, error)) (cancel func()) {
 	return read(s, timeout, done, func(r *reading, end func(*export.Page)) error {
-		if int(shard) >= len(s.shards) || len(start) > reference.MaxPosition || start >= reference.EndOfKeys {
-			return fmt.Errorf("%w: there is no such shard or position", ErrInvalid)
-		}
-		p := &part{Part: frame.Part{Shard: shard, Start: start, Detail: reference.WithValues, Lines: evidence.MaxLines, Bytes: frame.MaxPartBytes / 2, Advances: true}}
-		(&round{reading: r, ClaimsAsk: frame.ClaimsAsk{Query: q, Stop: reference.EndOfKeys, Receipts: true}, parts: []*part{p}, done: func() {
-			end(new(p.page()))
-		}}).begin()
-		return nil
+		want := frame.Part{Shard: shard, Start: start, Detail: reference.WithValues, Lines: pageLines}
+		return r.readShard(frame.ClaimsAsk{Query: q, Receipts: true}, want, func(p *part) { end(new(p.page())) })
 	})
+}
+
+// ShardKeys are all the records, without their values, that a query picks in one shard from some position up to, but without, End.
+type ShardKeys struct {
+	Records []Record
+	End     string
+}
+
+// Keys reads up to so many of those. Like a range, it leaves out deleted keys and the records that imports write for themselves.
+func (s *Session) Keys(shard charter.Shard, q reference.Query, start string, limit int, timeout time.Duration, done func(*ShardKeys, error)) (cancel func()) {
+	return read(s, timeout, done, func(r *reading, end func(*ShardKeys)) error {
+		want := frame.Part{Shard: shard, Start: start, Detail: reference.WithVersions, Lines: min(max(limit, 1), MaxKeys)}
+		return r.readShard(frame.ClaimsAsk{Query: q}, want, func(p *part) {
+			keys := &ShardKeys{Records: make([]Record, 0, len(p.rows)), End: p.end()}
+			for i := range p.rows {
+				if row := &p.rows[i]; row.Record.Exists() && !export.IsBookkeeping(row.Key, row.Record.Size) {
+					keys.Records = append(keys.Records, recordOf(row))
+				}
+			}
+			end(keys)
+		})
+	})
+}
+
+// readShard has one round with one shard, which makes some progress.
+func (r *reading) readShard(ask frame.ClaimsAsk, want frame.Part, then func(*part)) error {
+	if int(want.Shard) >= len(r.s.shards) || len(want.Start) > reference.MaxPosition || want.Start >= reference.EndOfKeys {
+		return fmt.Errorf("%w: there is no such shard or position", ErrInvalid)
+	}
+	ask.Stop, want.Bytes, want.Advances = reference.EndOfKeys, frame.MaxPartBytes/2, true
+	p := &part{Part: want}
+	(&round{reading: r, ClaimsAsk: ask, parts: []*part{p}, done: func() { then(p) }}).begin()
+	return nil
 }

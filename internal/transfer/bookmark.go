@@ -31,6 +31,7 @@ type bookmark struct{ key, text string }
 const (
 	orExport   = " or "
 	fromExport = " from "
+	splitInto  = "a series that comes in "
 
 	// mostIDs bounds those of one bookmark.
 	mostIDs = 8
@@ -116,7 +117,43 @@ func (b *bookmark) number(words string, otherwise uint64) uint64 {
 	return gateway.NumberIn(b.text, words, otherwise)
 }
 
-func bookmarkKey(o *export.Origin) string { return string(o.Prefix) + gateway.BookmarkInfix + o.Union }
+// bookmarkKey returns the key of the bookmark of an export's series. Each part is a series of its own.
+func bookmarkKey(o *export.Origin) string {
+	if o.Part.IsWhole() {
+		return wholeKey(o)
+	}
+	return fmt.Sprint(string(o.Prefix), gateway.BookmarkInfix, wire.Sum(fmt.Append(nil, o.Union, " ", o.Part)))
+}
+
+// wholeKey returns that of the series of all shards. If the keys come in parts, it holds [splitText] in place of a bookmark.
+func wholeKey(o *export.Origin) string { return string(o.Prefix) + gateway.BookmarkInfix + o.Union }
+
+// splitText has none of a bookmark's words, so a series of another prefix neither takes the parts' keys over nor holds them back. It reports them.
+func splitText(p export.Part) string { return fmt.Sprint(splitInto, p.Of, " parts") }
+
+// checkSplit returns an error if the keys of this union and prefix have come here divided in another way.
+// Series that overlap so would share their marks but not their bookmarks, and older changes of one could undo the other's.
+func (s *spool) checkSplit(ctx context.Context) error {
+	whole, err := s.bookmarkAt(ctx, wholeKey(&s.origin))
+	if err != nil {
+		return err
+	}
+	switch isSplit := strings.HasPrefix(whole.text, splitInto); {
+	case isSplit && whole.text != splitText(s.origin.Part):
+		return fmt.Errorf("these keys have been imported here as %s: go on with as many, or import into a new union", whole.text)
+	case !isSplit && whole.text != "" && !s.origin.Part.IsWhole():
+		return errors.New("these keys have been imported here from an export of all shards: go on with such, or import into a new union")
+	}
+	return nil
+}
+
+// noteSplit comes before a part's first writes. It fails if another import has got there since checkSplit.
+func (s *spool) noteSplit(ctx context.Context) error {
+	if s.origin.Part.IsWhole() {
+		return nil
+	}
+	return s.move(ctx, &bookmark{key: wholeKey(&s.origin)}, splitText(s.origin.Part))
+}
 
 // bookmark returns that of an export's series. Its text is empty if there is none.
 func (g *Gateway) bookmark(ctx context.Context, o *export.Origin) (*bookmark, error) {
@@ -152,7 +189,7 @@ func (s *spool) move(ctx context.Context, b *bookmark, text string) error {
 
 // noteReach comes before a full import's writes, so that no older series with a shorter prefix takes them over. See [gateway.ReachKey].
 func (s *spool) noteReach(ctx context.Context) error {
-	if len(s.origin.Prefix) == 0 || s.hasIndices {
+	if len(s.origin.Prefix) == 0 || s.hasIndices || !s.origin.Part.IsWhole() {
 		return nil
 	}
 	reach, err := s.bookmarkAt(ctx, string(gateway.ReachKey([]byte(bookmarkKey(&s.origin)))))

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
@@ -28,8 +30,10 @@ func blocksOf(file []byte) (blocks [][]byte) {
 }
 
 // forge makes a file of blocks, with the right final hash.
-func forge(blocks ...[]byte) []byte {
-	file := append([]byte(export.Magic), slices.Concat(blocks...)...)
+func forge(blocks ...[]byte) []byte { return forgeAfter([]byte(export.Magic), blocks...) }
+
+func forgeAfter(beginning []byte, blocks ...[]byte) []byte {
+	file := append(beginning, slices.Concat(blocks...)...)
 	hash := sha256.Sum256(file)
 	return export.AppendBlock(file, export.KindEnd, hash[:])
 }
@@ -66,6 +70,35 @@ func TestAChangedExportIsNotGenuine(t *testing.T) {
 	for name, forged := range forgeries {
 		if passes(forged, u.Charter) {
 			t.Errorf("the export passes %s", name)
+		}
+	}
+}
+
+// Two members sign a page with a version that its writer has not signed, among others that are checked in the same batch.
+func TestTwoMembersCannotMakeUpAVersion(t *testing.T) {
+	t.Parallel()
+	u := start(t, 1)
+	u.write(u.c1, numbered(20, "1"))
+	header := export.Header{Scope: export.Scope{Reader: u.Charter.Named("c1").ID}, Revision: must(u.c1.Snapshot(u.Context()))}
+	page := must(u.c1.Page(u.Context(), 0, *header.Query(u.Charter), ""))
+	for _, isForged := range []bool{false, true} {
+		v := must(reference.ParseVersion(slices.Clone(page.Rows[0].Version)))
+		if isForged {
+			v.Write.Signature[len(v.Write.Signature)-20] ^= 1
+		}
+		value := page.Rows[0].Value
+		page.Rows[0] = must(reference.NewRow(v.Append(nil)))
+		page.Rows[0].Value = value
+		for i := range page.Claims {
+			claim := &page.Claims[i].Claim
+			claim.Lines[0] = evidence.LineOf(&page.Rows[0])
+			evidencetest.NewProcess(u.Charter, claim.By.Seal.Server, 1).SignClaim(claim)
+		}
+		last := page.End() == reference.EndOfKeys
+		file := forgeAfter(header.Beginning(u.Charter), export.AppendBlock(nil, export.KindPage, page.Append(nil)))
+		_, err := must(export.Open(bytes.NewReader(file), u.Charter)).ReadAll(nil)
+		if isForged != strings.Contains(fmt.Sprint(err), "not signed by its writer") || !isForged && last && err != nil {
+			t.Errorf("with forging %v, it gives %v", isForged, err)
 		}
 	}
 }

@@ -67,14 +67,14 @@ func (l *line) check() error {
 	return nil
 }
 
-// linesOf reads an export as lines, but for its first and last.
-func linesOf(r *export.Reader, take func(*line) error) (*export.Report, error) {
-	return r.ReadAll(func(key []byte, row *export.Row, earlier *evidence.History) error {
+// takingLines returns a visitor that reads an export as lines, but for its first and last.
+func takingLines(r *export.Reader, take func(*line) error) export.Visitor {
+	return func(key []byte, row *export.Row, earlier *evidence.History) error {
 		if l := lineOf(r.Union(), key, row, earlier.Versions); l != nil {
 			return take(l)
 		}
 		return nil
-	})
+	}
 }
 
 // lineOf returns that of a key's row, or only of some earlier versions. It is nil for what an export leaves out.
@@ -96,13 +96,6 @@ func lineOf(c *charter.Charter, key []byte, row *export.Row, versions []*referen
 		return nil
 	}
 	return l
-}
-
-func writeLines(w io.Writer, r *export.Reader, origin *export.Origin) error {
-	return writeBetween(w, origin, func(take func(*line) error) error {
-		_, err := linesOf(r, take)
-		return err
-	})
 }
 
 // writeBetween writes the lines that each gives, between a file's first and last.

@@ -29,21 +29,33 @@ func (g *Gateway) List(ctx context.Context, l *Listing, show func([]gateway.Reco
 	if !g.charter().MayReadAll(g.client, l.Prefix) {
 		limits = scope.Describe(g.charter())
 	}
-	for more := true; more; {
+	g.Progress.begin("listed", 0, "")
+	pass := func(records []gateway.Record) error {
+		if limits != "" {
+			if err := g.checkUnchanged(ctx, &scope); err != nil {
+				return err
+			}
+		}
+		if err := show(records); err != nil || len(records) == 0 {
+			return err
+		}
+		g.Progress.add(len(records), 0)
+		l.After = records[len(records)-1].Key()
+		return nil
+	}
+	for {
 		page, err := g.nextPage(ctx, l, client.MaxLimit, limits != "")
-		if err == nil && limits != "" {
-			err = g.checkUnchanged(ctx, &scope)
-		}
-		if err == nil {
-			err = show(page.Records)
-		}
-		if err != nil || len(page.Records) == 0 {
+		if err != nil {
 			return limits, err
 		}
-		g.Keys.Add(int64(len(page.Records)))
-		l.After, l.Revision, more = page.Records[len(page.Records)-1].Key(), page.Revision, page.More
+		l.Revision = page.Revision
+		if err := pass(page.Records); err != nil || !page.More || len(page.Records) == 0 {
+			return limits, err
+		}
+		if !l.Values {
+			return limits, g.listKeys(ctx, &scope, l, pass)
+		}
 	}
-	return limits, nil
 }
 
 // checkUnchanged returns an error if any amendment has changed a scope, since the gateway leaves keys out by the rules of the moment.

@@ -1,9 +1,15 @@
 package transfer_test
 
 import (
+	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"reflect"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,5 +49,50 @@ func TestAChangeOfRightsFailsAListing(t *testing.T) {
 	}
 	if got := u.list("acct/", ""); len(got) != 1 {
 		t.Errorf("a new listing has %q", got)
+	}
+}
+
+// After its first page a listing goes shard by shard. It is interrupted there, and must give what ranges give.
+func TestALongListingIsThatOfRanges(t *testing.T) {
+	t.Parallel()
+	u := start(t, 3, only("c2", "k7"))
+	var lines bytes.Buffer
+	for i := range 18_000 {
+		key := fmt.Sprint([]string{"k1", "k8", "k9{tag}"}[i%3], i)
+		fmt.Fprintf(&lines, `{"key": %q, %s}`+"\n", key, map[bool]string{false: `"value": "v"`, true: `"deleted": true`}[i%10 == 0])
+	}
+	fmt.Fprintln(&lines, `{"key": "k9z", "value": "v", "history": {"name": "old", "union": "0", "versions": []}}`)
+	must(u.gateway().Import(u.Context(), &lines, nil))
+	u.write(u.Client("c2"), records{"k7": "hidden"})
+	revision := must(u.c1.Snapshot(u.Context()))
+	u.write(u.c1, records{"k9later": "v", "k9z": gone})
+
+	var want, got []gateway.Record
+	must(u.gateway().List(u.Context(), &transfer.Listing{Revision: revision, Values: true}, func(some []gateway.Record) error {
+		for _, r := range some {
+			r.Value = gateway.Value{}
+			want = append(want, r)
+		}
+		return nil
+	}))
+	listing := &transfer.Listing{Revision: revision}
+	show := func(some []gateway.Record) error {
+		got = append(got, some...)
+		return nil
+	}
+	ctx, interrupt := context.WithCancel(u.Context())
+	defer interrupt()
+	var pages atomic.Int32
+	u.before = func(r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/keys") && pages.Add(1) == 5 {
+			interrupt()
+		}
+	}
+	if _, err := u.gateway().List(ctx, listing, show); err == nil {
+		t.Error("an interrupted listing passes for a whole one")
+	}
+	must(u.gateway().List(u.Context(), listing, show))
+	if len(want) != 16_201 || !reflect.DeepEqual(got, want) {
+		t.Errorf("it has %d keys, and ranges have %d, or they differ", len(got), len(want))
 	}
 }

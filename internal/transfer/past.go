@@ -52,7 +52,7 @@ func (g *Gateway) Pasts(ctx context.Context, key []byte) (pasts []ImportedPast, 
 		return nil, err
 	}
 	for start := ""; start != reference.EndOfKeys; {
-		page, _, err := g.page(ctx, g.charter().ShardOf(header.Prefix), header.Query(g.charter()), start, false)
+		page, err := g.page(ctx, g.charter().ShardOf(header.Prefix), header.Query(g.charter()), start, false)
 		if err != nil {
 			return nil, err
 		}

@@ -152,6 +152,8 @@ func (p *planner) readExport(in *bufio.Reader) (err error) {
 	switch {
 	case err != nil:
 		return err
+	case !origin.Part.IsWhole():
+		return fmt.Errorf("the export has only part %s of the shards: give a whole one", origin.Part)
 	case origin.Since != "":
 		return errors.New("the export has only what changed since another: give a full one")
 	case !bytes.HasPrefix(p.Prefix, origin.Prefix):
@@ -161,11 +163,11 @@ func (p *planner) readExport(in *bufio.Reader) (err error) {
 }
 
 func (p *planner) readSigned(in io.Reader, take func(*line) error) (origin export.Origin, err error) {
-	r, err := export.Open(in, p.charter())
+	r, err := openExport(in, p.charter())
 	if err != nil {
 		return origin, err
 	}
-	report, err := linesOf(r, take)
+	report, err := r.ReadAll(takingLines(r, take))
 	if err != nil {
 		return origin, err
 	}
@@ -204,6 +206,7 @@ func (p *planner) add(c Change) {
 
 // Revert makes a reversal's changes, and notes in each what became of it. It is safe to run again.
 func (g *Gateway) Revert(ctx context.Context, r *Reversal) error {
+	g.Progress.begin("set back", 0, "")
 	return each(ctx, len(r.Changes), g.Parallel, func(ctx context.Context, i int) error {
 		c := &r.Changes[i]
 		if c.LeftAlone != "" || ctx.Err() != nil {
@@ -211,7 +214,7 @@ func (g *Gateway) Revert(ctx context.Context, r *Reversal) error {
 		}
 		err := retry(ctx, g.Patience, func() error { return g.write(ctx, c, r.AsOf) })
 		problem, _ := errors.AsType[*gateway.Problem](err)
-		switch g.Keys.Add(1); {
+		switch g.Progress.add(1, 0); {
 		case err == nil:
 			c.IsDone = true
 		case is(err, gateway.Conflict) || is(err, gateway.Absent):

@@ -19,23 +19,27 @@ import (
 const historiesAtOnce, firstVersions, laterVersions = 32, 16, 1024
 
 func writeBlock(w io.Writer, kind byte, body []byte) error {
-	_, err := w.Write(export.AppendBlock(nil, kind, body))
+	_, err := w.Write(export.AppendHead(nil, kind, len(body)))
+	if err == nil {
+		_, err = w.Write(body)
+	}
 	return err
 }
 
 // writeSection writes the part of an export that has one shard.
 func (g *Gateway) writeSection(ctx context.Context, w io.Writer, shard charter.Shard, q *reference.Query) error {
 	for start := ""; start != reference.EndOfKeys; {
-		page, earlier, err := g.page(ctx, shard, q, start, true)
+		page, err := g.page(ctx, shard, q, start, true)
 		if err == nil {
-			err = writeBlock(w, export.KindPage, page.Append(nil))
+			err = writeBlock(w, export.KindPage, page.encoded)
 		}
 		if err == nil {
-			err = g.writeEarlier(ctx, w, page.Rows, earlier, q.After)
+			err = g.writeEarlier(ctx, w, page.Rows, page.earlier, q.After)
 		}
 		if err != nil {
 			return err
 		}
+		g.Progress.add(len(page.Rows), 0)
 		start = page.End()
 	}
 	return nil

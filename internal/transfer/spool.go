@@ -26,9 +26,10 @@ import (
 // checked, what is sent is what was checked, and the input may be a pipe.
 type spool struct {
 	*Gateway
-	origin export.Origin
-	file   tempFile // each batch follows its length[4]
-	size   int64    // of the file
+	origin  export.Origin
+	file    tempFile // each batch follows its length[4]
+	size    int64    // of the file
+	batches int64
 
 	open  []byte // the items of the next batch
 	items int
@@ -114,6 +115,7 @@ func (s *spool) addRecord(t gateway.Item) error {
 	} else if err != nil {
 		return err
 	}
+	s.Progress.add(1, 0)
 	return s.add(t)
 }
 
@@ -147,7 +149,7 @@ func (s *spool) endBatch() error {
 	batch := append(wire.AppendCount(make([]byte, lengthSize), s.items), s.open...)
 	binary.BigEndian.PutUint32(batch, uint32(len(batch)-lengthSize))
 	n, err := s.file.Write(batch)
-	s.size, s.open, s.items = s.size+int64(n), s.open[:0], 0
+	s.size, s.batches, s.open, s.items = s.size+int64(n), s.batches+1, s.open[:0], 0
 	return err
 }
 
@@ -201,6 +203,7 @@ func (s *spool) eachBatch(ctx context.Context, do func(context.Context, []byte) 
 // send sends every batch, and counts what became of the keys.
 func (s *spool) send(ctx context.Context, while *bookmark, done *Imported) error {
 	var counting sync.Mutex
+	s.Progress.begin("imported", s.batches, "batches")
 	return s.eachBatch(ctx, func(ctx context.Context, batch []byte) error {
 		items, fates, err := s.load(ctx, batch, while)
 		counting.Lock()
@@ -208,9 +211,10 @@ func (s *spool) send(ctx context.Context, while *bookmark, done *Imported) error
 		for i, fate := range fates {
 			if !export.IsBookkeeping(items[i].Key, uint32(len(items[i].Value))) || fate == gateway.Differs {
 				done.count(&items[i], fate)
-				s.Keys.Add(1)
+				s.Progress.add(1, 0)
 			}
 		}
+		s.Progress.add(0, 1)
 		return err
 	})
 }

@@ -45,9 +45,11 @@ type union struct {
 }
 
 func start(t *testing.T, shards int, rules ...charter.Rule) *union {
-	u := &union{T: t, before: func(*http.Request) {}, Local: labtest.InProcess(t, 4, 4, 2, shards, func(d *charter.Draft) {
-		d.Access, d.Limits.Retention = rules, charter.Duration(4*time.Second)
-	})}
+	return startWith(t, shards, func(d *charter.Draft) { d.Access, d.Limits.Retention = rules, charter.Duration(4*time.Second) })
+}
+
+func startWith(t *testing.T, shards int, terms func(*charter.Draft)) *union {
+	u := &union{T: t, before: func(*http.Request) {}, Local: labtest.InProcess(t, 4, 4, 2, shards, terms)}
 	g := must(gateway.Open(gateway.Config{Charter: u.Charter, Key: chartertest.Key("c1"), Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0"}))
 	labtest.Background(t, g.Run)
 	u.url, u.c1 = "http://"+g.HTTPAddress(), u.Client("c1")
