@@ -85,6 +85,7 @@ func txnOf(revision int64, keys ...string) proto.Message {
 
 func manyKeyRows() []row {
 	const txn, load, page = "POST " + gateway.TxnPath, "POST " + gateway.LoadPath, "POST /v1/shards/0/page"
+	const keys = "POST /v1/shards/0/keys"
 	puts := func(key string) string { return fmt.Sprintf(`{"then": [{"put": %q, "value": "1"}]}`, key) }
 	list := func(prefix string, revision int64) proto.Message {
 		return &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(prefix + "z"), Revision: revision}
@@ -118,6 +119,10 @@ func manyKeyRows() []row {
 		{gateway.Invalid, "", 400, page, "?", 0, nil},
 		{gateway.Refused, "", 503, page, query, 0, nil},
 		{gateway.Compacted, "", 410, page, query, 0, nil},
+		{gateway.Invalid, "", 400, keys, "?", 0, nil},
+		{gateway.Invalid, "", 400, keys + "?limit=0", query, 0, nil},
+		{gateway.Refused, "", 503, keys, query, 0, nil},
+		{gateway.Compacted, "", 410, keys, query, 0, nil},
 	}
 }
 

@@ -299,9 +299,11 @@ func nextOnGrid(revision uint64, step time.Duration) uint64 {
 	return (revision/uint64(step) + 1) * uint64(step)
 }
 
-// A page ends with the shorter of its two claims, and the rest of the longer was made in vain. So it asks for no more than
-// a member usually reads in one turn: pageLines with values, and MaxKeys without.
-const pageLines, MaxKeys = 256, 512
+// A page ends with the shorter of its two claims, and the rest of the longer was made in vain. So it asks for no more than a member usually reads in one turn.
+const (
+	pageLines = 256
+	MaxKeys   = 512 // for a page with no values
+)
 
 // Page reads what a query picks in one shard, from a position on, with the values and both claims.
 func (s *Session) Page(shard charter.Shard, q reference.Query, start string, timeout time.Duration, done func(*export.Page, error)) (cancel func()) {
