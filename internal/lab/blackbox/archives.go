@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -167,7 +166,7 @@ func (t *trial) checkArchivedHistories(p promise) {
 			Versions []struct {
 				Revision int64 `json:",string"`
 				Op, Firm string
-				archivedValue
+				speltValue
 			}
 		}
 		out, _, err := t.run("ledgerwatch", "archive", "history", c.Key, "archive", "--charter", "charter.json", "--json", "--out", "archived.history")
@@ -184,39 +183,9 @@ func (t *trial) checkArchivedHistories(p promise) {
 
 // checkArchivedRecords exports the records as they were at the revision of a write in the middle of the trial.
 func (t *trial) checkArchivedRecords() {
-	calls := t.record()
-	writes := slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool { return c.Outcome != wrote })
+	writes := slices.DeleteFunc(t.record(), func(c *Call) bool { return c.Outcome != wrote })
 	at := writes[len(writes)/2].Rev
-	want, got := map[string]string{}, map[string]string{}
-	for _, c := range calls {
-		for _, v := range c.Versions {
-			if c.Final && v.Rev <= at {
-				want[c.Key] = v.Value
-			}
-		}
-	}
-	maps.DeleteFunc(want, func(_, digest string) bool { return digest == "" })
 	_, _, err := t.run("ledgerwatch", "archive", "export", "archive", "--charter", "charter.json", "--prefix", prefix, "--revision", fmt.Sprint(at), "--out", "then.export")
 	lines, _ := os.ReadFile(t.path("then.export")) // if it failed, it has no record
-	for line := range bytes.Lines(lines) {
-		var record struct {
-			archivedValue
-			KeyText  string `json:"key"`
-			KeyOther []byte `json:"key_base64"`
-			Deleted  bool
-		}
-		must(json.Unmarshal(line, &record))
-		if key := record.KeyText + string(record.KeyOther); key != "" && !record.Deleted { // the first and last lines have none
-			got[key] = record.digest()
-		}
-	}
-	t.rule(archiveWhole, maps.Equal(got, want), "at revision %d there were %d records, and the export has %d (%v)", at, len(want), len(got), err)
+	t.expectRecordsAt(archiveWhole, at, lines, err)
 }
-
-// An archivedValue is spelt as text if it is that.
-type archivedValue struct {
-	Text  string `json:"value"`
-	Other []byte `json:"value_base64"`
-}
-
-func (v archivedValue) digest() string { return digest(append(v.Other, v.Text...)) }

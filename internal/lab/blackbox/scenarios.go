@@ -106,6 +106,7 @@ func scenarios(lies []behaviour) []scenario {
 		{name: "revert", firms: 4, shards: 4, script: revert},
 		{name: "secrets", firms: 4, shards: 1, script: secrets},
 		{name: "transfer", firms: 4, shards: 4, script: exportAmidCrash, sequel: importElsewhere},
+		{name: "export-parts", shards: 8, script: exportInParts},
 		{name: "minority", firms: 4, shards: 1, script: minority},
 		{name: "calm", script: calm, sequel: idle},
 	}
@@ -130,7 +131,7 @@ func scenarios(lies []behaviour) []scenario {
 var alwaysInCI = []string{"power-cut-small", "amnesia-old", "two-wipes", "wrong-value", "fork", "pay-crash", "pay-crook"}
 
 // knownToBreak names those that break a promise by an open bug, which docs/known-issues.md lists. -ci leaves them out.
-var knownToBreak = []string{"calm", "councillors", "mixed-races", "pay-overload", "firm-returns", "lease-crashes", "lease-pauses", "lease-cuts", "lease-storm", "lease-clocks", "lease-amendments", "lease-lulls"}
+var knownToBreak = []string{"calm", "councillors", "mixed-races", "pay-overload", "firm-returns"}
 
 // needQuiet names those that judge how far archives lag, which a crowded machine decides. -ci leaves them out too.
 var needQuiet = []string{"archive-pause", "archive-outage", "archive-cuts", "archive-shards", "archive-union", "archive-union-wide"}
