@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -10,6 +9,7 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -59,7 +59,7 @@ func TestADeleteOfARangeTakesAllItsKeysAtOneRevision(t *testing.T) {
 	t.Parallel()
 	u, g := serving(t, 4)
 	for _, prefix := range []string{"everywhere/", "{one shard}/"} {
-		ctx, c, other := t.Context(), dial(t, g, nil), u.Client("c2")
+		ctx, c, other := labtest.Context(t), dial(t, g, nil), u.Client("c2")
 		const creators, keysOfEach = 4, 30 // so never too many for one delete
 		var creating sync.WaitGroup
 		for creator := range creators {
@@ -94,7 +94,7 @@ func TestADeleteOfARangeTakesAllItsKeysAtOneRevision(t *testing.T) {
 func TestOnceAKeyHasPassedAFenceItsDeleteIsRefused(t *testing.T) {
 	t.Parallel()
 	u, _ := serving(t, 1)
-	ctx, deleter, other := t.Context(), u.Client("c5"), u.Client("c2")
+	ctx, deleter, other := labtest.Context(t), u.Client("c5"), u.Client("c2")
 	must(other.Put(ctx, []byte("q/old"), nil))
 	var fence *client.Fence
 	eventually(t, "the fence is raised", func() bool {
@@ -103,11 +103,9 @@ func TestOnceAKeyHasPassedAFenceItsDeleteIsRefused(t *testing.T) {
 		return err == nil
 	})
 	u.Stop(u.member(0))
-	patient, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	must(other.Put(patient, []byte("q/new"), nil))
-	_, err := deleter.Txn(patient, fence.Guard(client.Txn{Then: []client.Action{{Kind: client.Delete, Key: []byte("q/old")}}}))
-	if !errors.Is(err, client.ErrFenceEnded) || !must(other.Get(patient, []byte("q/old"))).Found {
+	must(other.Put(ctx, []byte("q/new"), nil))
+	_, err := deleter.Txn(ctx, fence.Guard(client.Txn{Then: []client.Action{{Kind: client.Delete, Key: []byte("q/old")}}}))
+	if !errors.Is(err, client.ErrFenceEnded) || !must(other.Get(ctx, []byte("q/old"))).Found {
 		t.Errorf("the delete should be refused, and has %v", err)
 	}
 }

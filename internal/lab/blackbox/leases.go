@@ -28,8 +28,11 @@ const (
 	briefly     = 2 * time.Second // for a call whose caller has other things to do
 )
 
-// leaseScenarios use etcd's leases, locks, elections and deletes of a range under each kind of fault.
-func leaseScenarios() []scenario {
+// leaseRogues could backdate a lock's key, hide a renewal or a key from a listing, or falsify the end of a lease.
+var leaseRogues = []string{"freeze-clock", "omit-key", "false-vote"}
+
+// leaseScenarios use etcd's leases, locks, elections and deletes of a range under each kind of fault, and beside some rogues.
+func leaseScenarios(lies []behaviour) []scenario {
 	all := []scenario{
 		{name: "crashes", script: withLeases(crashes, crashOfAll)},
 		{name: "pauses", script: withLeases(pause, gatewayFaults)},
@@ -38,6 +41,11 @@ func leaseScenarios() []scenario {
 		{name: "amendments", firms: 6, shards: 4, seatsChange: true, script: withLeases(stormOfAmendments)},
 		{name: "lulls", firms: 4, shards: 32, script: withLeases(inLulls(killOne, cutOne(), restartAll))},
 		{name: "clocks", firms: 4, flags: everyClock, script: withLeases(clocksLeap)},
+	}
+	for _, b := range lies {
+		if slices.Contains(leaseRogues, b.Name) { // among four firms, it leads a quarter of the shards
+			all = append(all, scenario{name: b.Name, firms: 4, shards: 8, rogue: b.Name, script: withLeases(scriptFor(b))})
+		}
 	}
 	for i := range all {
 		all[i].name, all[i].mix = "lease-"+all[i].name, mix{rate: 60}

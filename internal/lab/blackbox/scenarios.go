@@ -124,7 +124,7 @@ func scenarios(lies []behaviour) []scenario {
 			loads = append(loads, s)
 		}
 	}
-	return slices.Concat(loads, drawnStorms(), paymentScenarios(), mixedScenarios(), clearingScenarios(), meetings(), timeScenarios(), lullScenarios(), leaseScenarios(), all, rogueScenarios(lies), plots())
+	return slices.Concat(loads, drawnStorms(), paymentScenarios(), mixedScenarios(), clearingScenarios(), meetings(), timeScenarios(), lullScenarios(), leaseScenarios(lies), all, rogueScenarios(lies), plots())
 }
 
 // alwaysInCI names the scenarios that -ci plays whatever its seed.
