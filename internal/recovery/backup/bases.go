@@ -121,6 +121,7 @@ type shardCopy struct {
 	rewindsTo       uint64
 	// provenIn are the epochs of the proofs of receipt and beyond. They stand for served, which an older manifest lacks.
 	provenIn []epoch.Epoch
+	missed   []*charter.Recovery // the restores between the era of its records and that of its epoch
 }
 
 // A stretch is a part of a ledger. It has no gap.
@@ -159,6 +160,7 @@ func (c *shardCopy) open(checker *charter.Checker, s charter.Shard, remains memb
 	if err == nil && (ofReceipt != s || ofBeyond != s || c.epoch.Shard != s || c.served.Shard != s) {
 		err = errors.New("it is of another shard")
 	}
+	c.missed = slices.DeleteFunc(ranking.LossyRestores(checker.Charter(), s), func(r *charter.Recovery) bool { return r.Era <= c.receipt.Era || r.Era > c.epoch.Era })
 	return err
 }
 
@@ -208,7 +210,7 @@ func recordsAt(copies []*shardCopy, receipt Base, era int, p reference.Point) (f
 		lowest, in := p, (*Manifest)(nil)
 		for _, c := range copies {
 			for _, s := range c.stretches {
-				leadsThere := c.epoch.Era == era && s.final.Index >= p.Index || s.final == p || slices.Contains(s.trail, p)
+				leadsThere := c.epoch.Era == era && s.final.Index >= p.Index && !c.mayHaveGivenUp(s, p) || s.final == p || slices.Contains(s.trail, p)
 				if leadsThere && s.after.Index < lowest.Index {
 					lowest, in = s.after, c.in
 				}
@@ -220,6 +222,12 @@ func recordsAt(copies []*shardCopy, receipt Base, era int, p reference.Point) (f
 		p, from = lowest, append(from, in)
 	}
 	return append(from, receipt.From...), true
+}
+
+// mayHaveGivenUp reports whether a stretch may have an entry at a point's index that a restore has given up.
+// A copy can know the restore's era for a while before it finds that its own ledger is not that era's.
+func (c *shardCopy) mayHaveGivenUp(s stretch, p reference.Point) bool {
+	return s.final.Index <= c.receipt.Index && slices.ContainsFunc(c.missed, func(r *charter.Recovery) bool { return r.BaseIndex < p.Index })
 }
 
 // chooseBase begins at the newest receipt. It goes on to the base of the newest epoch, to stand-ins' receipts, and to members' tails,
