@@ -43,6 +43,14 @@ These are by arithmetic.
 - A step is two entries, one with two receipts. With the usual terms a shard takes one each 225 s for an hour after its last write, and then each 10 minutes for 30 days. While it keeps decided transactions, it takes one each 2.5 s plus a quarter of a second for each shard of the union, or each 2.5 s from 1,024 of them.
 - Things outlast their term by up to an eighth, and two steps. Time in which a shard has no epoch does not count, and each new epoch loses a part of a step.
 
+## The steps of an idle shard
+
+`blackbox -only calm` measured 336 bytes a second in idle ledgers, against a limit of 160. Five shards kept a few dozen transactions each, and so took a step each 3.75 s until those had had their ten seconds.
+Yet two steps do: one that dates the last transaction, and one a whole term later. So once the newest milestone lies above the last deadline, the leader waits ten seconds.
+That is only the leader's policy. The rules accept the same steps as before, and a shard that is in use keeps its pace.
+
+To step only once a minute while few are kept would have been simpler. But they would then stay for minutes, where the simulator's oracle and `TestShardsGatherTheirReportsAFewAtATime` want them gone sooner.
+
 ## What is left
 
 - A rogue home leader is back within seconds of being replaced. That is enough for its successor to forget transactions, but not for a step of 225 s, so it can keep old versions from expiring. A rogue client that races the leader's steps can halve the age's rate. Both only delay expiry.

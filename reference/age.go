@@ -71,11 +71,26 @@ func (m *Machine) saveAging(a aging) {
 // Age returns the shard's.
 func (m *Machine) Age() time.Duration { return time.Duration(parseAging(m.state.peekLong(ageKey)).age) }
 
-// Pace returns how often the shard is to take a step of age, or 0 if nothing awaits expiry.
-func (m *Machine) Pace() time.Duration { return m.pace(m.state.peekLong) }
+// Pace returns how often the shard is to take a step of age, or 0 if nothing awaits expiry. Once a milestone has dated
+// the last transaction, a single step of [Memory] ends the term of them all, so an idle shard is spared the steps between.
+func (m *Machine) Pace() time.Duration {
+	if m.hasDatedAllKept() {
+		return m.pace(m.state.peekLong, Memory)
+	}
+	return m.pace(m.state.peekLong, 0)
+}
 
-// pace reads the state by get.
-func (m *Machine) pace(get func(wire.Hash) []byte) time.Duration {
+func (m *Machine) hasDatedAllKept() bool {
+	q := &m.header.kept
+	if q.first == q.next {
+		return false
+	}
+	_, last := m.findKept(q.next-1, m.state.peekLong)
+	return last.deadline < parseMilestones(m.state.peekLong(milestonesKey)).clockBefore(0)
+}
+
+// pace reads the state by get. Transactions bring it no lower than leastForKept.
+func (m *Machine) pace(get func(wire.Hash) []byte, leastForKept time.Duration) time.Duration {
 	if !m.goesByAge() {
 		return 0
 	}
@@ -89,8 +104,8 @@ func (m *Machine) pace(get func(wire.Hash) []byte) time.Duration {
 		}
 	}
 	kept, _ := m.Kept()
-	await(kept >= manyKept, Memory/4)
-	await(kept > 0, Memory/4+time.Duration(m.terms.Shards())*time.Second/4) // their reports take longer in a larger union too
+	await(kept >= manyKept, max(leastForKept, Memory/4))
+	await(kept > 0, max(leastForKept, Memory/4+time.Duration(m.terms.Shards())*time.Second/4)) // their reports take longer in a larger union too
 	await(h.memos.first != h.memos.next, longestPace)
 	await(visits.first != visits.next, longestPace)
 	await(highest > x.Values, limits.ValuesTerm()/16)
@@ -115,7 +130,7 @@ func (m *Machine) growOlder(receipts []Receipt) {
 		}
 		seen[i] = by
 	}
-	step, pace := seen[1].since(&seen[0]), m.pace(m.state.get)
+	step, pace := seen[1].since(&seen[0]), m.pace(m.state.get, 0)
 	if pace == 0 || step < pace/2 || a.age+Time(step) >= EndOfTime {
 		return
 	}

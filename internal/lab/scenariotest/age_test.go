@@ -92,3 +92,17 @@ func TestARepeatWhoseMemoALeapHadEndedIsNotApplied(t *testing.T) {
 		s.must(alice, repeat)
 	})
 }
+
+func TestAnIdleShardForgetsItsLastTransactionInFewStepsOfAge(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.mustCommit(session.Txn{Then: []session.Action{{Kind: reference.Put, Key: []byte("k"), Value: []byte("v")}}})
+		ages := map[time.Duration]bool{}
+		s.await("the transaction is forgotten", 2*reference.Memory, func() bool {
+			ages[s.Age(0)] = true
+			return s.HasForgottenAll()
+		})
+		if steps := len(ages) - 1; steps < 2 || steps > 3 {
+			s.Errorf("the shard has taken %d steps", steps)
+		}
+	})
+}
