@@ -27,12 +27,17 @@ func WriteFile(path string, content []byte, perm fs.FileMode) error {
 
 // StreamFile is [WriteFile] for content that need not fit in memory.
 func StreamFile(path string, write func(io.Writer) error, perm fs.FileMode) error {
+	return FillFile(path, func(f *os.File) error { return write(f) }, perm)
+}
+
+// FillFile is [StreamFile] for a caller that syncs as it goes. That must not close the file.
+func FillFile(path string, fill func(*os.File) error, perm fs.FileMode) error {
 	f, err := os.CreateTemp(filepath.Dir(path), TempPrefix+"*")
 	if err != nil {
 		// The temporary name would mean nothing to whoever reads the error.
 		return &fs.PathError{Op: "create", Path: path, Err: errors.Unwrap(err)}
 	}
-	err = errors.Join(f.Chmod(perm), finish(f, write))
+	err = errors.Join(f.Chmod(perm), fill(f), finish(f))
 	if err == nil {
 		err = os.Rename(f.Name(), path)
 	}
@@ -48,17 +53,15 @@ func CreateFile(path string, content []byte, perm fs.FileMode) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(finish(f, writing(content)), SyncDir(filepath.Dir(path))); err != nil {
+	if err := errors.Join(writing(content)(f), finish(f), SyncDir(filepath.Dir(path))); err != nil {
 		// Half a file would only make the next attempt fail too.
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil
 }
 
-// finish writes a file's content, syncs it and closes it.
-func finish(f *os.File, write func(io.Writer) error) error {
-	return errors.Join(write(f), sync(f), f.Close())
-}
+// finish syncs a file and closes it.
+func finish(f *os.File) error { return errors.Join(sync(f), f.Close()) }
 
 func writing(content []byte) func(io.Writer) error {
 	return func(w io.Writer) error {

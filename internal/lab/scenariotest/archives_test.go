@@ -65,7 +65,7 @@ func (s *archives) append(id charter.ID, d *disk.Memory) bool {
 			s.Fatal(err)
 		}
 		now += second
-		feed.Tick(now)
+		feed.Tick(now, 0)
 	})
 	return true
 }
@@ -289,7 +289,7 @@ func TestAnArchiveGoesOnAfterAnAbandonedSuccessor(t *testing.T) {
 		for range 3 {
 			s.flush(w, func() {
 				now += second
-				feed.Tick(now)
+				feed.Tick(now, 0)
 			})
 		}
 		w.Close()

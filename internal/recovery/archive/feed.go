@@ -82,8 +82,9 @@ func (f *Feed) Ran(shard charter.Shard, o *reference.Outcome) {
 	f.held += len(s.body)
 }
 
-// Tick lets time pass.
-func (f *Feed) Tick(now time.Duration) {
+// Tick lets time pass, and says how long the server's own syncs take.
+func (f *Feed) Tick(now, syncTime time.Duration) {
+	f.writer.yielder.serverSync.Store(int64(syncTime))
 	if now >= f.dueAt {
 		f.dueAt = max(f.dueAt+fileEvery, now+fileEvery/2)
 		f.writer.offer(f.collect(now, false))

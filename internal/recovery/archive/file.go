@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"runtime"
 	"time"
@@ -154,7 +153,7 @@ func (p *parcel) length() int { return len(p.body[0]) + len(p.body[1]) }
 
 // writeFile completes a head with some parcels, signs it, and returns its hash once the file is synced.
 // It yields between parcels, since a server may have only one processor.
-func writeFile(path string, h *head, parcels []*parcel, signer charter.Signer) (wire.Hash, error) {
+func writeFile(path string, h *head, parcels []*parcel, signer charter.Signer, y *yielder) (wire.Hash, error) {
 	var keyList []byte
 	for _, p := range parcels {
 		sum := sha256.New()
@@ -169,8 +168,8 @@ func writeFile(path string, h *head, parcels []*parcel, signer charter.Signer) (
 	hash := wire.Sum(encoded)
 	signature := signer.Sign(keys.ForArchive, hash)
 	lengths := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte(magic), uint32(len(keyList))), uint32(len(encoded)))
-	return hash, durable.StreamFile(path, func(to io.Writer) error {
-		w := bufio.NewWriterSize(to, 128<<10) // which keeps its first error
+	return hash, durable.FillFile(path, func(f *os.File) error {
+		w := bufio.NewWriterSize(&piecewise{file: f, afterPiece: y.afterPiece}, 128<<10) // which keeps its first error
 		for _, b := range [][]byte{lengths, keyList, encoded, signature[:]} {
 			_, _ = w.Write(b)
 		}

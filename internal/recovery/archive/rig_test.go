@@ -152,7 +152,7 @@ func (s *server) commit() {
 
 func (s *server) tick() {
 	s.now += fileEvery
-	s.feed.Tick(s.now)
+	s.feed.Tick(s.now, 0)
 	s.commit()
 }
 

@@ -25,7 +25,7 @@ func (s *server) rewrite(edit func(k *stored, body []byte) []byte) {
 			}
 		}
 		h.blocks, h.previous, h.time = nil, previous, h.time.Add(s.misdating)
-		previous = must(writeFile(path, &h.head, parcels, s.signer()))
+		previous = must(writeFile(path, &h.head, parcels, s.signer(), new(yielder)))
 	}
 }
 

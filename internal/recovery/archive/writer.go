@@ -40,8 +40,9 @@ type Config struct {
 
 // A Writer appends to an archive, on a goroutine of its own. After any failure it forgets all that it knew, and begins again from what the directory has.
 type Writer struct {
-	cfg  Config
-	feed *Feed
+	cfg     Config
+	feed    *Feed
+	yielder yielder
 
 	batches chan *batch
 	queued  atomic.Int64 // their bytes
@@ -84,6 +85,8 @@ func Start(cfg Config) *Writer {
 		cfg: cfg, batches: make(chan *batch, 16), asks: make(chan ask), mended: make(chan mended), jobs: make(chan *job, 1),
 		stopMender: cancel, menderEnded: make(chan struct{}), ended: make(chan struct{}), currentAt: time.Now(),
 	}
+	w.yielder.closing = ctx.Done()
+	w.yielder.mayRest = func() bool { return w.Status().Lag < cfg.Checker.Charter().Limits().Retention/yieldsWithin }
 	go w.runMender(ctx)
 	go w.run()
 	return w
@@ -170,7 +173,7 @@ func (w *Writer) progressOf(j *job) *progress {
 
 // assign gives an idle mender a shard that is behind, or else one whose image is due. None has a second job before the first is in a file.
 func (w *Writer) assign() {
-	if w.job != nil || w.tail == nil {
+	if w.job != nil || w.tail == nil || w.yielder.hasRestedLately() {
 		return
 	}
 	now, today := time.Now(), w.cfg.Now()
@@ -248,7 +251,7 @@ func (w *Writer) write(b *batch) (err error) {
 	for _, p := range parcels {
 		t.keys += len(p.keys) / fingerprintSize
 	}
-	t.previous, err = writeFile(t.volume.file(t.files), h, parcels, w.cfg.Signer)
+	t.previous, err = writeFile(t.volume.file(t.files), h, parcels, w.cfg.Signer, &w.yielder)
 	t.files, t.number = t.files+1, h.number
 	return err
 }
