@@ -53,7 +53,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 
 ## Time
 
-- [gets-as-the-time-lapses.md](gets-as-the-time-lapses.md): why some gets wait once the whole council has died, and a mend that costs too much.
+- [gets-as-the-time-lapses.md](gets-as-the-time-lapses.md): why writers give up before the time lapses, so that gets go on once the whole council has died.
 - [the-start-of-time.md](the-start-of-time.md): how the councillors' time gets above the revisions that they know nothing of.
 - [expiry-by-age.md](expiry-by-age.md): why things expire by the members' timers, and how two receipts prove that time has passed.
 - [revisions-by-timers.md](revisions-by-timers.md): councillors keep the time, and others know it as an interval.

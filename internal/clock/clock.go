@@ -25,7 +25,20 @@ const Span = 2 * time.Second
 // How often a reader polls while it has a latest. Without one, all poll as gateways do.
 const (
 	GatewayPace = 100 * time.Millisecond
-	ServerPace  = 500 * time.Millisecond
+	ServerPace  = 240 * time.Millisecond // a server polls at its next tick, and so four times a second
+)
+
+// renewAfter is how much of its promise a councillor uses before it renews it. It looks at each poll, so 1.8 s or more are always left.
+const renewAfter = 150 * time.Millisecond
+
+// When the councillors fall silent, each machine's latest lapses at another moment: for a server, 1.55 s after the last reply to anyone
+// at the soonest. A write that was dated in between could be neither taken nor shown, and its key could not be read until they return.
+// So those who begin writes give up first, by [Reader.Silence], and each leaves the next time to finish.
+const (
+	// GatewayBears is the silence after which a client begins no write or transaction.
+	GatewayBears = time.Second
+	// LeaderBears is that after which a leader dates no entry. Its last reply may be a ServerPace older than the client's.
+	LeaderBears = 1400 * time.Millisecond
 )
 
 // DemandPace is the least time between a reader's polls, however many calls demand one.

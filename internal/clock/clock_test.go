@@ -307,3 +307,15 @@ func TestACouncillorWhoseTimerHasRacedSoonCountsAgain(t *testing.T) {
 	u.play(10 * time.Second)
 	u.mustBeAhead(0)
 }
+
+func TestNobodySpinsForATimeJustAboveTheReserve(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 1)
+	r, n := clock.NewReader(c, clock.GatewayPace, 7), reference.TimeOf(dawn)
+	ask, councillors := r.Poll(0)
+	for _, id := range councillors {
+		r.Hear(0, id, clock.Exactly(ask, c, n))
+	}
+	if wait := r.UntilPassed(2*clock.Span, n+reference.Time(clock.Span)+1); wait != clock.GatewayPace {
+		t.Errorf("it asks again after %v", wait)
+	}
+}

@@ -162,7 +162,7 @@ func (k *Keeper) mayRenew(n reference.Time, isBound bool, c course) bool {
 	// After a start or a lapse it first hears the others, so that it neither promises from an old disk nor follows a timer that races.
 	hasCaughtUp := isBound || c.hasQuorum
 	isOnCourse := !c.waits && c.target <= n+leap
-	return hasCaughtUp && isOnCourse && k.record.Reserve <= n+span*3/4
+	return hasCaughtUp && isOnCourse && k.record.Reserve <= n+span-reference.Time(renewAfter)
 }
 
 // Saved says that the last record from Step is synced.

@@ -19,6 +19,7 @@ type Reader struct {
 	list    list
 	bounds  []bounds       // in the list's order
 	passed  reference.Time // an earliest that it has had
+	heardAt time.Duration  // a quorum has replied since then
 
 	asked      Ask // the last poll
 	isDemanded bool
@@ -82,7 +83,15 @@ func (r *Reader) Hear(now time.Duration, from charter.ID, reply Reply) {
 		return
 	}
 	r.bounds[i].add(sample{reply, now})
+	received := make([]reference.Time, 0, usualFirms)
+	for i := range r.bounds {
+		received = append(received, reference.Time(r.bounds[i].newest.received))
+	}
+	r.heardAt = time.Duration(r.list.below(received))
 }
+
+// Silence returns for how long no quorum has replied. Replies that are slow but keep coming make none.
+func (r *Reader) Silence(now time.Duration) time.Duration { return now - r.heardAt }
 
 // covers reports whether a poll can be this one, or an earlier one of the same process.
 func (a Ask) covers(other Ask) bool {
@@ -127,7 +136,11 @@ func (r *Reader) LatestFrom(now time.Duration, from Round) (t reference.Time, ok
 
 // UntilPassed returns 0 if earliest has reached t, and otherwise how long to wait before asking again.
 func (r *Reader) UntilPassed(now time.Duration, t reference.Time) time.Duration {
-	return timeToRun(r.Earliest(now), t)
+	wait := timeToRun(r.Earliest(now), t)
+	if r.earliest(now+wait) < t { // it may have stopped at a reserve just below, so that only a reply can help
+		return GatewayPace
+	}
+	return wait
 }
 
 // UntilReached returns 0 if latest has reached t, and otherwise how long to wait before asking again.

@@ -52,10 +52,11 @@ func (t *timePoller) tick(now time.Duration) {
 	}
 }
 
-// hasLostCouncillors reports whether enough have told it the time before, and too few have answered the last two polls.
+// hasLostCouncillors reports whether enough have told it the time before, and too few have answered for about a second.
+// That leaves relayed replies time to come before its leaders stop dating entries.
 func (t *timePoller) hasLostCouncillors(now time.Duration) bool {
 	quorum := charter.TimeQuorum(len(t.n.charter().Councillors()))
-	return len(t.servedAt) >= quorum && countSince(t.servedAt, now-5*clock.ServerPace/2) < quorum
+	return len(t.servedAt) >= quorum && countSince(t.servedAt, now-4*clock.ServerPace) < quorum
 }
 
 // lack returns since when and why the server has had no time, or nil if that is too short to speak of.

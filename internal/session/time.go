@@ -48,8 +48,15 @@ func (s *Session) hasPassed(revision uint64) bool {
 	return s.clock().HasPassed(s.host.Now(), reference.Time(revision))
 }
 
-// latest returns a time that no answered revision has passed, if the session knows one.
-func (s *Session) latest() (reference.Time, bool) { return s.clock().Latest(s.host.Now()) }
+// latest returns a time that no answered revision has passed, if the session knows one. It gives none once
+// the councillors have fallen silent, since a write that began then might be left half done.
+func (s *Session) latest() (reference.Time, bool) {
+	now := s.host.Now()
+	if s.clock().Silence(now) >= clock.GatewayBears {
+		return 0, false
+	}
+	return s.clock().Latest(now)
+}
 
 func (s *Session) knowsTime() bool {
 	_, ok := s.latest()
@@ -163,7 +170,7 @@ func (s *Session) releaseWaits() {
 	s.releaseWhile(&s.time.forPassed, func(revision uint64) bool { return revision <= uint64(s.earliest()) })
 	s.releaseWhile(&s.time.forLatest, func(round uint64) bool {
 		_, ok := s.clock().LatestFrom(s.host.Now(), clock.Round(round))
-		return ok
+		return ok && s.knowsTime()
 	})
 }
 

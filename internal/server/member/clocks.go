@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/clock"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -64,8 +65,16 @@ func (s *Server) untilTimely(e *reference.Entry) time.Duration {
 // timeless is the time of an entry whose leader has no latest. It leaves the shard's clock where it is, so epochs open and gets go on.
 const timeless reference.Time = 1
 
+// latest returns the time with which a leader may date an entry, or 0. It gives up before the followers' latest can lapse, as they could not take the entry.
+func (l *leader) latest() reference.Time {
+	if srv := l.m.srv; srv.Clock.Silence(srv.Now()) < clock.LeaderBears {
+		return srv.Latest()
+	}
+	return 0
+}
+
 // entryTime returns the time that an entry would have now.
-func (l *leader) entryTime() reference.Time { return max(timeless, l.m.srv.Latest()) }
+func (l *leader) entryTime() reference.Time { return max(timeless, l.latest()) }
 
 // holdBack takes over a call that cannot go into an entry at some latest, and reports whether it has.
 // The call waits apart, so that it delays no other. One that no honest client can have sent is refused.
@@ -78,7 +87,10 @@ func (l *leader) holdBack(c call, latest reference.Time) bool {
 	if latest != 0 && highest <= latest {
 		return false
 	}
-	wait, isPlausible := srv.Clock.UntilReached(srv.Now(), highest)
+	wait, isPlausible := clock.GatewayPace, true
+	if latest != 0 {
+		wait, isPlausible = srv.Clock.UntilReached(srv.Now(), highest)
+	}
 	if !isPlausible {
 		srv.Out.Shed(c.from, c.Request.Digest(), frame.NotNow)
 		return true

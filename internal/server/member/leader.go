@@ -81,13 +81,13 @@ func (l *leader) step() {
 		hasRoom := l.hasServed && len(l.pending) < windowEntries && l.bytes < windowBytes && l.room() > 0 && l.isInReach()
 		switch {
 		case l.m.copy.Head() == l.m.epoch.Base:
-			l.append(&reference.Entry{}, nil, l.m.srv.Latest())
+			l.append(&reference.Entry{}, nil, l.latest())
 		case hasRoom && len(l.lobby.ready)+l.queue.count+len(l.forwarded[0].calls)+len(l.forwarded[1].calls) > 0:
-			latest := l.m.srv.Latest()
+			latest := l.latest()
 			e, callers := l.gather(latest)
 			l.append(e, callers, latest)
 		case hasRoom && len(l.pending) == 0 && l.isTickDue():
-			l.append(&reference.Entry{}, nil, l.m.srv.Latest())
+			l.append(&reference.Entry{}, nil, l.latest())
 		default:
 			l.queue.noteWaits(l.m.srv)
 			return
@@ -129,7 +129,7 @@ func (l *leader) isInUse() bool { return l.m.srv.Now() < l.inUseUntil }
 
 // owesReceipt reports whether the followers lack the receipt of the last entry, or have only one with no time.
 func (l *leader) owesReceipt() bool {
-	return l.passed == nil || l.passed[0].Point != l.m.copy.Head() || l.lacksDate && l.m.srv.Latest() != 0
+	return l.passed == nil || l.passed[0].Point != l.m.copy.Head() || l.lacksDate && l.latest() != 0
 }
 
 // isDateDue reports whether the next entry must have a time, even if it only reads.
@@ -145,7 +145,7 @@ func (l *leader) isDateDue() bool {
 func (l *leader) take(c call) {
 	l.m.noteRest()
 	switch srv := l.m.srv; {
-	case !c.Request.IsRead() && l.holdBack(c, srv.Latest()):
+	case !c.Request.IsRead() && l.holdBack(c, l.latest()):
 	case c.from.Member != c.Request.Client:
 		l.takeForwarded(c)
 	default:
