@@ -97,4 +97,23 @@ A record would then vanish with no version, which the store now takes for the si
 | Without | 90, 80, 80 | 277, 64, 60 | 0, 0, 0 |
 | `--archive` | 105, 100, 91 | 3,000, 3,000, 205 | 446,690, 267,807, 0 |
 
-**That is 14 to 26% more, against a target of 5%, and two runs failed calls.** The cause was not traced. The shared disk is the first suspect.
+**That is 14 to 26% more, against a target of 5%, and two runs failed calls.**
+
+### The cause was the device
+
+The kernel's counters showed it. That disk takes 600 MB/s for some fifteen seconds, and about 400 after that. The peak writes 360, and the archives 225 more.
+Once the burst was spent, a write took 65 ms in place of 0.3, and the servers' syncs waited among the archives' files. With the archives in memory no call failed.
+
+No format would fit: the values alone are over half of an archive. So the archive now [yields](../internal/recovery/archive/yield.go). It syncs each 512 KiB, and rests if that and the server's own sync were both slow.
+That needs no knowledge of devices, and so also covers separate volumes under one machine's allowance. The mender takes no job meanwhile.
+
+| Archives | Servers' µs a call | Writes' p99, ms | Failed |
+|---|---|---|---|
+| On the disk, before | 106, 110 | 3,000, 3,000 | 396,004, 434,988 |
+| On the disk, resting 12 times a piece of over 15 ms (runs of 30 s) | 106, 93, 88 | 3,000, 632, 275 | 312,771, 0, 0 |
+| **On the disk, resting 64 times a piece of over 10 ms** | 91, 84, 83 | 272, 148, 114 | 0, 0, 0 |
+| In memory, beside that | 83 | 69 | 0 |
+| None, beside that | 94, 78 | 3,000, 49 | 98,995, 0 |
+
+In both runs of the last four rows that failed calls, the host withheld 55 processor-seconds or more. Against the quiet run without, the archive costs 6 to 17%, so **the target of 5% is still missed.**
+An archive that yields is behind, so three lost disks then cost more than three seconds. A load that stays above the device's rate for a quarter of the retention brings the failures back. That was not run.
