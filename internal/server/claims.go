@@ -23,17 +23,20 @@ type readers struct {
 	share    loop.TimeShare
 	isWaking bool
 	walks    sharedWalks
+	warmers  warmers
 }
 
 type firmAsks struct {
-	firm  charter.Firm
-	asks  []*claimsAsk // the next first
-	bytes int
+	firm    charter.Firm
+	asks    []*claimsAsk // the next first
+	bytes   int
+	warming int // how many of its asks are
 }
 
 // A claimsAsk is one that has parts left to answer.
 type claimsAsk struct {
 	*frame.ClaimsAsk
+	of           *firmAsks
 	from         transport.Peer
 	query        wire.Hash
 	bytes        int
@@ -44,6 +47,8 @@ type claimsAsk struct {
 
 	waiting, ready []frame.Part
 	gathered       int // the last so many that wait do so only for the others
+
+	warmth warmth
 }
 
 func (r *readers) take(from transport.Peer, f *frame.ClaimsAsk) {
@@ -58,6 +63,9 @@ func (r *readers) take(from transport.Peer, f *frame.ClaimsAsk) {
 		i, r.firms = len(r.firms), append(r.firms, &firmAsks{firm: firm})
 	}
 	if q := r.firms[i]; q.bytes < mostAskBytes { // or else the client asks again
+		if a.of = q; a.isPage() && (now < r.warmers.until || r.n.setup.Disk.ReadsWait()) {
+			a.warmth = cold
+		}
 		q.dropRepeated(a)
 		q.asks, q.bytes = append(q.asks, a), q.bytes+a.bytes
 	}
@@ -103,7 +111,7 @@ func (r *readers) step() {
 		}
 		return len(q.asks) == 0
 	})
-	if !r.share.Allows(began) {
+	if r.warm(); !r.share.Allows(began) {
 		return
 	}
 	isLate := func() bool { return r.n.setup.Now()-began >= claimSlice }
@@ -217,7 +225,7 @@ func (r *readers) decline(a *claimsAsk, p *frame.Part, clock reference.Time) fra
 // next returns the ask whose turn it is, or nil if none is ready.
 func (r *readers) next() *claimsAsk {
 	for i, q := range r.firms {
-		if j := slices.IndexFunc(q.asks, func(a *claimsAsk) bool { return len(a.ready) > 0 && !r.n.setup.Congested(a.from) }); j >= 0 {
+		if j := slices.IndexFunc(q.asks, func(a *claimsAsk) bool { return len(a.ready) > 0 && r.isWarm(a) && !r.n.setup.Congested(a.from) }); j >= 0 {
 			a := q.asks[j]
 			q.asks, r.firms = append(slices.Delete(q.asks, j, j+1), a), append(slices.Delete(r.firms, i, i+1), q)
 			return a
@@ -226,17 +234,24 @@ func (r *readers) next() *claimsAsk {
 	return nil
 }
 
+// isAllowed reports whether the access rules let the client read all that it asks for.
+func (r *readers) isAllowed(a *claimsAsk) bool {
+	terms := r.n.charter()
+	if a.allowedBy != terms && a.Query.Spans.AreReadable(terms, cmp.Or(a.Detour.Reader.Member, a.from.Member)) {
+		a.allowedBy = terms
+	}
+	return a.allowedBy == terms
+}
+
 // answer makes one frame, of at least one part.
 func (r *readers) answer(a *claimsAsk, clock reference.Time, isLate func() bool) {
 	f := &frame.Claims{ID: a.ID, Query: &a.Query, Detour: a.Detour}
-	if terms := r.n.charter(); a.allowedBy != terms && a.Query.Spans.AreReadable(terms, cmp.Or(a.Detour.Reader.Member, a.from.Member)) {
-		a.allowedBy = terms
-	}
+	isAllowed := r.isAllowed(a)
 	for size, again := 0, true; again; again = len(a.ready) > 0 && size < frame.MaxPartBytes && !isLate() {
 		p := &a.ready[0]
 		a.ready = a.ready[1:]
 		d := r.decline(a, p, clock)
-		if a.allowedBy != r.n.charter() {
+		if !isAllowed {
 			d = frame.Decline{Shard: p.Shard, Why: frame.Denied}
 		}
 		if d.Why == 0 {
@@ -261,11 +276,16 @@ func (r *readers) claim(a *claimsAsk, p *frame.Part, isLate func() bool) (frame.
 	}
 	claim, ok := r.walks.find(a, p)
 	if claim.Detail = p.Detail; !ok {
+		began := r.n.setup.Now()
 		claim.Extract, claim.Rows, ok = r.n.store.Copy(p.Shard).Walk(store.Walk{
 			Query: &a.Query, Detail: p.Detail, Start: p.Start, Stop: a.Stop, Lines: p.Lines, Bytes: p.Bytes, Advances: p.Advances, IsLate: isLate,
 		})
+		now := r.n.setup.Now()
 		if ok {
-			r.walks.keep(a, p, claim, r.n.setup.Now())
+			r.walks.keep(a, p, claim, now)
+		}
+		if a.isPage() {
+			r.warmers.noteWalk(len(claim.Lines), now-began, now)
 		}
 	}
 	claim.Claim, claim.Settled = evidence.NewBackedClaim(receipt, &a.Query, claim.Extract), settled

@@ -61,6 +61,11 @@ const (
 const (
 	// It takes at most about claimSlice in one batch, and one part in claimShare of the server's goroutine after a burst of claimBurst.
 	claimSlice, claimShare, claimBurst = 8 * time.Millisecond, 3, 50 * time.Millisecond
+	// A page of at least fewestWarmed lines is warmed for warmFor after one whose walk took over slowLine for each. So many are warmed at once.
+	fewestWarmed, warmingsAtOnce = 32, 2
+	warmFor, slowLine            = 5 * time.Second, 40 * time.Microsecond
+	// mostWarming is how long a page waits for that.
+	mostWarming = 200 * time.Millisecond
 	// gatherFor is how long the shards that are settled wait for the others of their ask.
 	gatherFor = 25 * time.Millisecond
 	// A read waits for a revision that is at most farthestAhead of the clock. An ask is forgotten after askFor.

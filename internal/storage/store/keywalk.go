@@ -96,24 +96,32 @@ func (w *walker) visitCandidates() {
 		w.expect(w.Lines)
 	}
 	isPicked := func(i int) bool { return list[i].Revision > max(w.fetchedClock, w.Query.After) }
-	stored := w.readTogether(rowVersion, len(list), func(i int) (uint64, bool) { return list[i].slot, isPicked(i) && list[i].encoded == nil })
-	values := w.readTogether(rowValue, len(list), func(i int) (uint64, bool) { return list[i].slot, isPicked(i) })
+	isLikely := func(i int) bool { return list[i].Revision > w.Query.After }
+	stored := w.readTogether(rowVersion, len(list), func(i int) (uint64, bool) { return list[i].slot, isLikely(i) && list[i].encoded == nil })
+	values := w.readTogether(rowValue, len(list), func(i int) (uint64, bool) { return list[i].slot, isLikely(i) })
 	for i := 0; i < len(list) && w.enter(string(list[i].key)); i++ {
 		if v := &list[i]; isPicked(i) {
 			w.take(string(v.key), w.openRead(v, stored.at(i)), v.slot, values.at(i))
 		} else if v.Revision <= w.fetchedClock {
-			w.visitByTrie(v.key)
+			w.visitByTrie(v, stored.at(i), values.at(i))
 		}
 		w.hasMoved = true
 	}
 	w.checkEffort()
 }
 
-func (w *walker) visitByTrie(key []byte) {
-	if link := w.linkOf(key); link.Revision > w.Query.After {
-		row, slot := w.follow(link)
-		w.lacks = w.lacks || !bytes.Equal(row.Key, key) // as under a false state root
-		w.take(string(key), row, slot, nil)
+// visitByTrie takes the version that the trie names. That is nearly always the index's, whose rows may have been read already. They are checked by hash.
+func (w *walker) visitByTrie(v *version, stored versionRow, value reference.Value) {
+	link := w.linkOf(v.key)
+	if link.Revision > w.Query.After {
+		row, err := reference.NewRow(stored.encoded())
+		slot, needsValue := v.slot, w.Detail >= reference.WithValues && row.Record.Exists()
+		if err != nil || row.Record.Link() != link || needsValue && !row.Record.Holds(value) {
+			row, slot = w.follow(link)
+			value = nil
+		}
+		w.lacks = w.lacks || !bytes.Equal(row.Key, v.key) // as under a false state root
+		w.take(string(v.key), row, slot, value)
 	}
 	w.checkEffort()
 }
