@@ -88,10 +88,10 @@ func TestAClientThatReachesNeitherTheLeaderNorTheCouncil(t *testing.T) {
 
 	cutOff := without(u.Charter.Councillors())
 	status := awaitStatus(t, cutOff, func(s client.Status) bool { return allServe(s) && s.Voting >= s.Quorum })
-	brief, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	_, err = cutOff.Put(brief, key, []byte("second"))
-	expect(t, err, client.ErrRefused)
+	// Start waits for the session's verdict. Put would say "unknown" if a busy machine held that up beyond its context.
+	ended := make(chan error, 1)
+	cutOff.Start(client.Op{Kind: client.Put, Key: key, Value: []byte("second")}, time.Second, func(_ *client.Result, err error) { ended <- err })
+	expect(t, <-ended, client.ErrRefused)
 	got, err := c.Get(ctx, key)
 	if expect(t, err, nil); string(got.Value) != "first" || status.KnowsTime {
 		t.Errorf("the key has %q, and the client knows the time: %v", got.Value, status.KnowsTime)
