@@ -35,7 +35,7 @@ func main() {
 	root.SetOut(os.Stdout)
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(upCommand(), prepareCommand(), faultCommand(), benchCommand(), simCommand(), comebackCommand(), chaosCommand(), rehearseCommand(), outageCommand())
-	root.AddCommand(demoCommand(), roguesCommand(), serveRogueCommand(), rogueGatewayCommand(), rogueCouncilCommand())
+	root.AddCommand(probeCommand(), demoCommand(), roguesCommand(), serveRogueCommand(), rogueGatewayCommand(), rogueCouncilCommand())
 	if _, err := cli.Execute(ctx, root, os.Args[1:]); err != nil {
 		if !errors.Is(err, errReported) {
 			fmt.Fprintln(os.Stderr, "ledgerwatch-lab:", err)
