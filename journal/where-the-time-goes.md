@@ -1,0 +1,14 @@
+# Where the time goes at the full shape
+
+> **Current.**
+
+## The questions that one machine has left
+
+These were written before the machines were borrowed. One machine has one clock, no network, and a tenth of the servers.
+
+1. **What do 240 servers on separate machines give callers under rules 5, beside 63a61d31 and beside a bare probe** that makes the same hops and syncs?
+2. **How much of a call's wait is ours?** [Rounds](rounds.md) were tuned where all processes share a clock, and no frame is late. Here neither holds.
+3. **Which machines make the slowest calls, and why?**
+4. **What does a firm's death and return cost there?**
+
+The smallest cluster that answers them is the shape itself: 120 machines of two cores for the servers, and 32 of three for the gateways and their load.
