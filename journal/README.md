@@ -164,6 +164,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [what-rules-4-cost.md](what-rules-4-cost.md): a light load, before and after the fixes since 13fd760d.
 - [comparisons.md](comparisons.md): measuring against etcd, and against no accountability. *Partly superseded.*
 - [rounds.md](rounds.md): busy processes work in rounds that begin by the wall clock.
+- [where-the-time-goes.md](where-the-time-goes.md): the full shape beside a bare probe, phase by phase, and what stands in the way.
 - [a-call-in-parts.md](a-call-in-parts.md): where a call's time goes, the small savings, and why vouches stay one for each entry.
 - [own-backlog.md](own-backlog.md): the batch interval follows a process's own wait for a processor.
 - [the-peak-under-rules-5.md](the-peak-under-rules-5.md): the full peak in turns with 63a61d31, and what each later change gained there.
