@@ -11,6 +11,7 @@ import (
 )
 
 // contendedFor is how long after a key's last write a swap of it is expected to have rivals.
+// An insert is not, since the key of a new record is nearly always absent.
 const contendedFor = 2 * time.Second
 
 // A swap is etcd's usual compare-and-swap: write a key if it has a revision, or else get it. As a transaction that costs each member
@@ -36,7 +37,7 @@ func (r *rpc) asSwap(txn *client.Txn) (write client.Op, ok bool) {
 }
 
 func (s *swap) start(r *rpc) {
-	hasRivals := s.write.Expect == 0 || reference.TimeOf(time.Now()).Sub(reference.Time(s.write.Expect)) < contendedFor
+	hasRivals := s.write.Expect != 0 && reference.TimeOf(time.Now()).Sub(reference.Time(s.write.Expect)) < contendedFor
 	if s.awaited.Store(1); hasRivals {
 		s.awaited.Store(2)
 	}
