@@ -65,7 +65,7 @@ func TestThePaceFollowsASurgeAtOnceButNotABurst(t *testing.T) {
 	}
 }
 
-func TestThePaceGoesBeyondItsLongestOnlyWhileThatLeavesTheMachineFull(t *testing.T) {
+func TestWithThinFramesThePaceGoesBeyondItsLongestOnlyOnABusyMachine(t *testing.T) {
 	p, now := Pace{mayGoOn: true}, time.Duration(0)
 	settle := func(share float64) time.Duration {
 		for range 50 {
@@ -74,8 +74,8 @@ func TestThePaceGoesBeyondItsLongestOnlyWhileThatLeavesTheMachineFull(t *testing
 		}
 		return p.round
 	}
-	if full, busy := settle(1), settle(0.5); full != utmostRound || busy > longestRound {
-		t.Errorf("a round is %v on a full machine, and %v on a busy one", full, busy)
+	if busy, roomy := settle(0.5), settle(0.3); busy != utmostRound || roomy > longestRound {
+		t.Errorf("a round is %v on a busy machine, and %v on a roomy one", busy, roomy)
 	}
 }
 
