@@ -29,6 +29,7 @@ const (
 	keptSeals      = 128     // of one peer
 	mostQueued     = 128     // tasks in one lane
 	laneBytes      = 1 << 20 // and what they hold
+	mostPerTurn    = 16      // tasks
 	mostPerTick    = 512     // tasks
 	mostJobs       = 2       // of one account, that workers have at a time
 	longestTrail   = 4096

@@ -113,17 +113,31 @@ func (k *work) run() {
 		}
 		a := k.accounts[0]
 		k.accounts = append(k.accounts[1:], a)
+		idle++
+		if ran := k.takeTurn(a, now); ran > 0 {
+			done, idle = done+ran, 0
+		}
+	}
+	k.accounts = slices.DeleteFunc(k.accounts, (*account).isEmpty)
+}
+
+// takeTurn gives an account one slice of time, and returns how many tasks ran in it. If a turn were one task,
+// the many that take microseconds would wait behind the few that take a slice each.
+func (k *work) takeTurn(a *account, now time.Duration) (ran int) {
+	for began := k.host.Now(); ran < mostPerTurn; ran++ {
 		if len(a.begun) == 0 && a.jobs < mostJobs {
 			if t, ok := a.next(now); ok {
 				k.begin(a, t.do)
 			}
 		}
-		if idle++; len(a.begun) > 0 {
-			k.runSlice(a)
-			done, idle = done+1, 0
+		if len(a.begun) == 0 {
+			break
+		}
+		if k.runSlice(a); k.host.Now()-began >= workSlice {
+			return ran + 1
 		}
 	}
-	k.accounts = slices.DeleteFunc(k.accounts, (*account).isEmpty)
+	return ran
 }
 
 func (k *work) wake() {

@@ -108,3 +108,21 @@ func TestALongTaskLeavesTimeForTheServerAndForOtherFirms(t *testing.T) {
 		t.Errorf("%v entries were replayed in %v", replayed, c.now)
 	}
 }
+
+func TestQuickTasksDoNotEachWaitForASlowOne(t *testing.T) {
+	const tasks = 4 * mostPerTurn
+	c, slow, quick := new(clock), 0, 0
+	k := newWork(c)
+	for i := range tasks {
+		k.add(lane{cause: sighting}, task{id: wire.Hash{byte(i)}, do: func() { c.now, slow = c.now+workSlice, slow+1 }})
+		k.add(lane{cause: doubts}, task{id: wire.Hash{byte(i)}, do: func() { c.now, quick = c.now+workSlice/100, quick+1 }})
+	}
+	for range 2 * tasks {
+		if k.run(); quick == tasks {
+			break
+		}
+	}
+	if quick != tasks || slow > 5 {
+		t.Errorf("%d quick tasks are done, after %d slow ones", quick, slow)
+	}
+}
