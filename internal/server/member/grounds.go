@@ -20,6 +20,15 @@ const (
 
 var overdue = []string{noConsent, noSignature, noVouch, noReceipts, noAnswer}
 
+// The grounds against a server that works, but slowly.
+const (
+	stalls        = "it or its disk keeps stalling"
+	vouchesLag    = "its vouches lag"
+	vouchesLagToo = "its vouches lag too"
+)
+
+var slowness = []string{stalls, vouchesLag, vouchesLagToo}
+
 // complain finds the servers of which this member has cause to complain, at first hand. While the shard works,
 // it looks only at its members, its home and those that it has asked, so that the loss of a spare server costs nothing.
 func (s *standing) complain(now policy.Lineup, at time.Duration) {
@@ -66,6 +75,11 @@ func (s *standing) complainOf(places policy.Set, lineup policy.Lineup, now time.
 		p.ground = ground
 	}
 	s.note(s.self, s.complaints, now)
+	for i := range (places & lineup.Seats).All() {
+		if p := s.places[i]; slices.Contains(slowness, p.ground) {
+			p.mark.ForSlowness(now, len(s.m.srv.Checker.Charter().Servers()))
+		}
+	}
 }
 
 // judgeFirstStop decides whether the members that have just stopped count as alone, whatever they say.
@@ -141,10 +155,10 @@ func (s *standing) ground(i int, lineup policy.Lineup, now time.Duration) string
 	case p.timeless.isRunning && m.srv.Peers.Waited(p.timeless.since, now) > policy.SeldomEvery+m.srv.Peers.Timeout():
 		return "it lacks the union's time"
 	case serves && s.keepsStalling(i, now) && !s.isNeededFirst(p):
-		return "it or its disk keeps stalling"
+		return stalls
 	case s.sawStop || !lineup.Seats.Has(i):
 	case serves && p.peer.BeginsToLag(now) && s.isAccused(i, now):
-		return "its vouches lag too"
+		return vouchesLagToo
 	case m.leader != nil:
 		return s.groundAgainstFollower(p, serves, now)
 	case i == lineup.Leader:
@@ -171,7 +185,7 @@ func (s *standing) groundAgainstFollower(p *place, serves bool, now time.Duratio
 	case waits && s.isLate(p, since, now, 1, 0):
 		return noVouch
 	case serves && p.peer.LagsAsFollower():
-		return "its vouches lag"
+		return vouchesLag
 	}
 	return ""
 }

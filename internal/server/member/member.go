@@ -144,6 +144,7 @@ func (m *Member) Enter(e *epoch.Certified) {
 		return
 	}
 	m.noteRest()
+	m.standing.noteEnd()
 	m.leader.end()
 	m.tracker.owe(e)
 	// Records are checked by their hashes, and may have been long on their way. A member has more urgent things to fetch.

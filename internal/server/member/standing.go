@@ -31,6 +31,7 @@ type standing struct {
 	// These last for one epoch.
 	began       time.Duration
 	excusedAt   time.Duration // when the leader was last known to have a cause for giving no receipts
+	stopped     timer         // runs from when this member has stopped serving, to make a change
 	sawStop     bool          // some member has stopped
 	isAlone     bool          // this one has, with no peer's wish to show
 	consents    bool

@@ -150,7 +150,17 @@ func (s *standing) meetWishes() {
 }
 
 func (s *standing) stop() {
+	if s.m.state == Open && s.m.epoch.Number > 0 {
+		s.stopped.runWhile(true, s.m.srv.Now())
+	}
 	s.sawStop = true
 	s.m.stop()
 	s.m.closer.fix()
+}
+
+// noteEnd tells the policy what the change has cost.
+func (s *standing) noteEnd() {
+	if s.stopped.isRunning {
+		s.m.srv.Peers.ChangeTook(s.m.srv.Now() - s.stopped.since)
+	}
 }

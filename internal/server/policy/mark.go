@@ -1,6 +1,9 @@
 package policy
 
-import "time"
+import (
+	"math/bits"
+	"time"
+)
 
 // A Mark is one server's memory that its pair with another has failed. Both ends keep one, or a rogue could forget its own slander.
 // The zero Mark has never been struck.
@@ -20,6 +23,14 @@ func (m *Mark) Strike(now time.Duration, epoch uint64, wasTried bool) {
 		}
 	}
 	m.epoch, m.until = epoch, now+firstMark<<(m.strikes-1)
+}
+
+// ForSlowness gives a standing mark the life that is due to a slow server, in a union of so many servers.
+// A large union always has some, and each recovers as soon as it has lost its seats. If all came straight back, their shards would never settle.
+func (m *Mark) ForSlowness(now time.Duration, servers int) {
+	if least := min(bits.Len(uint(servers/serversEachMark)), mostStrikes); now < m.until && m.strikes < least {
+		m.strikes, m.until = least, now+firstMark<<(least-1)
+	}
 }
 
 // Epoch returns that of the last complaint while the mark stands, and otherwise 0.

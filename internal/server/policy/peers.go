@@ -22,6 +22,7 @@ type Peers struct {
 	queue        time.Duration // see queues.go
 	late         time.Duration // the longest recent time between two ticks
 	commonStalls time.Duration // see stutter.go
+	change       time.Duration // likewise
 	hasNews      bool
 }
 
@@ -86,6 +87,7 @@ func (ps *Peers) Wake(now time.Duration) { ps.woke = now }
 func (ps *Peers) Tick(now time.Duration) {
 	passed := now - ps.ticked
 	ps.late = max(faded(ps.late, passed, lateLasts), min(passed, leastTimeout))
+	ps.change = faded(ps.change, min(passed, pause), changeLasts)
 	if ps.ticked = now; passed > pause {
 		ps.woke, passed = now, 0
 	}

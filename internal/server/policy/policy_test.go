@@ -229,3 +229,33 @@ func TestAServerStuttersForAsLongAsItIsTheLatest(t *testing.T) {
 		}
 	}
 }
+
+func TestStallsAreBorneWhileAChangeOfEpochTakesFarLonger(t *testing.T) {
+	for _, c := range []struct {
+		change, stall time.Duration
+		stutters      bool
+	}{{time.Second / 20, time.Second / 10, true}, {time.Second / 2, time.Second / 10, false}, {time.Second / 2, 2 * time.Second / 5, true}, {time.Hour, time.Second, true}} {
+		ps := policy.Peers{FirmOf: func(id charter.ID) charter.Firm { return charter.Firm(id) }}
+		for now := time.Duration(0); now < 10*time.Second; now += policy.PingEvery {
+			if ps.ChangeTook(c.change); now > time.Second {
+				ps.Watch(1, now).Synced(now, 1, c.stall)
+			}
+			ps.Watch(2, now).Synced(now, 1, 0)
+			ps.Tick(now)
+		}
+		if got := ps.Watch(1, 0).Stutters(); got != c.stutters {
+			t.Errorf("%+v: it is %v", c, got)
+		}
+	}
+}
+
+func TestASlowServerStaysOutForLongerInALargerUnion(t *testing.T) {
+	for servers, lasts := range map[int]time.Duration{4: 4 * time.Second, 24: 4 * time.Second, 240: 32 * time.Second, 100_000: 512 * time.Second} {
+		var m policy.Mark
+		m.Strike(time.Hour, 7, true)
+		m.ForSlowness(time.Hour, servers)
+		if m.Epoch(time.Hour+lasts-1) != 7 || m.Epoch(time.Hour+lasts) != 0 {
+			t.Errorf("among %d servers the mark does not last %v", servers, lasts)
+		}
+	}
+}

@@ -43,13 +43,21 @@ func (p *Peer) Admits(now, stall time.Duration) {
 	p.stalls.admitted = max(p.stalls.admitted, min(stall, leastTimeout))
 }
 
-// standsOut reports whether a delay is long, and far longer than is common. Less does for a server that stutters already,
+// ChangeTook notes for how long a shard was stopped until the council had certified its next epoch.
+//
+// Attack: a rogue drags changes out, so that its stalls are borne. Defence: one counts for at most longestChange, and its lag still adds up.
+func (ps *Peers) ChangeTook(pause time.Duration) {
+	ps.change += (min(pause, longestChange) - ps.change) / changesAveraged
+}
+
+// standsOut reports whether a delay is long: far longer than is common, and not far shorter than the change of epoch that would end it.
+// Changes grow slower as they grow many, so the second test keeps them from feeding each other. Less does for a server that stutters already,
 // since the work of replacing it makes others late too.
 func (p *Peer) standsOut(delay time.Duration, of func(*Peer) time.Duration) bool {
 	if delay <= leastLate {
 		return false
 	}
-	usual := timesLate * p.peers.common(of)
+	usual := max(timesLate*p.peers.common(of), p.peers.change/stallsInChange)
 	return delay > usual || p.Stutters() && delay > usual/2
 }
 

@@ -43,6 +43,10 @@ const (
 	leastLate, timesLate, lateLasts = 75 * time.Millisecond, 3, 1500 * time.Millisecond
 	// A stall takes stallCounts to drain away, and all together mostStalls (journal/slow-machines.md).
 	stallCounts, mostStalls = 4 * time.Second, 13 * time.Second
+	// A delay is no stall unless stallsInChange of them take as long as a change of epoch. That is an average of
+	// about changesAveraged, which fades over about changeLasts (journal/where-the-time-goes.md).
+	stallsInChange, changesAveraged = 2, 4
+	longestChange, changeLasts      = time.Second, time.Minute
 	// A server's pings tell of a stall for up to admitsWithin.
 	admitsWithin = 900 * time.Millisecond
 
@@ -53,4 +57,6 @@ const (
 	firstMark   = 4 * time.Second
 	mostStrikes = 8
 	strikeLasts = 10 * time.Minute
+	// One for slowness is doubled from the start, once each time that the union has doubled beyond serversEachMark.
+	serversEachMark = 16
 )
