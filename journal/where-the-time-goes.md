@@ -12,3 +12,8 @@ These were written before the machines were borrowed. One machine has one clock,
 4. **What does a firm's death and return cost there?**
 
 The smallest cluster that answers them is the shape itself: 120 machines of two cores for the servers, and 32 of three for the gateways and their load.
+
+The first runs left two more, for the same machines and eight of two cores for the councillors.
+
+5. **Which of these shortens the tail:** longer rounds at servers, no rest between the council's blocks, or a slow server staying out for longer?
+6. **What does the last build give for five minutes,** and through a firm's death and return?
