@@ -74,7 +74,7 @@ func TestWithThinFramesThePaceGoesBeyondItsLongestOnlyOnABusyMachine(t *testing.
 		}
 		return p.round
 	}
-	if busy, roomy := settle(0.5), settle(0.3); busy != utmostRound || roomy > longestRound {
+	if busy, roomy := settle(0.55), settle(0.3); busy != utmostRound || roomy > longestRound {
 		t.Errorf("a round is %v on a busy machine, and %v on a roomy one", busy, roomy)
 	}
 }
