@@ -29,11 +29,12 @@ So no sound design left the rules alone. The fifth had not been released, and th
 
 [The model](../model/fences/fences.go) has 2,080 states and no missed key. It finds one as soon as any of its five rules is switched off.
 
-Three choices concern only time:
+Four choices concern only time:
 
 - A transaction that meets a fence is aborted and tried again, where a single write waits. If it waited, it would keep another shard unsettled, for which step 2 waits.
 - Two programs that drain a queue could keep some fence up for ever. So once a fence has held up a write, a younger one waits until 150 ms after its end. An older one does not, or two could wait for each other on two shards.
   A rest as long as the fence had stood was considered. Each waiting fence would then stand longer than the last.
+- Two Txns may each delete one range and put a key in the other's. They waited at each other's fences for the full 4 s, and one call of twelve was refused. Now one that puts, and is aborted, gives up its fence at the toss of a coin.
 - The gateway lists once before it raises a fence. So a range that is empty or too large, or a shard that is down, holds up nobody.
 
 As in etcd, the gateway now needs the right to write all of the range. Otherwise a reader could keep everyone from creating keys.

@@ -23,6 +23,7 @@ type Fence struct {
 var ErrFenceEnded = fmt.Errorf("%w (it took too long to keep new keys out of its range; see `ledgerwatch status`)", ErrRefused)
 
 // Guard returns a transaction that happens while the fence stands, or else fails with [ErrFenceEnded]. It must compare no value and no version.
+// If it puts a key, it may also fail so when it meets another fence. Lift this one then, and begin again.
 func (f *Fence) Guard(t Txn) Txn {
 	t.lastRevision = f.body.Until
 	return t
@@ -31,6 +32,14 @@ func (f *Fence) Guard(t Txn) Txn {
 // outlastsFence reports whether a revision would be too late for the transaction.
 func (t *Txn) outlastsFence(revision reference.Time) bool {
 	return t.lastRevision != 0 && revision > t.lastRevision
+}
+
+// givesUpFence reports whether an aborted attempt is the last behind its fence. It may have met another fence, whose transaction waits for this one's to end.
+// Its nonce is the coin that it tosses, since two that both gave up would meet again.
+func (a *txnAttempt) givesUpFence() bool {
+	isPut := func(action Action) bool { return action.Kind == reference.Put }
+	mayCreate := func() bool { return slices.ContainsFunc(a.txn.Then, isPut) || slices.ContainsFunc(a.txn.Else, isPut) }
+	return a.txn.lastRevision != 0 && a.tally.Cause == reference.CauseConflict && a.body.Nonce[0]%2 == 0 && mayCreate()
 }
 
 // RaiseFence raises one around some spans. If that fails, it lifts what it has raised.

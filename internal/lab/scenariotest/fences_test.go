@@ -1,10 +1,12 @@
 package scenariotest
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -61,6 +63,33 @@ func TestALieBesideAFenceIsProven(t *testing.T) {
 		s.deleteQueue(func() { s.Order("mutate") })
 		s.await("the lie is proven", 10*second, func() bool { return s.Node(b).Docket().IsExposed(c) })
 		s.expectTrusted(a, b, x)
+	})
+}
+
+// Each deletes one range, and creates a key in the other's.
+func TestTwoTransactionsDoNotWaitAtEachOthersFences(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		clients, prefixes := []charter.ID{alice, bob}, []string{"p/", "q/"}
+		var fences []*session.Fence
+		for i, client := range clients {
+			fence, err := outcomeOf(s, s.Session(client).RaiseFence, []reference.Span{reference.Prefix([]byte(prefixes[i]))})
+			if err != nil {
+				s.Fatal(err)
+			}
+			fences = append(fences, fence)
+		}
+		ended := 0
+		for i, client := range clients {
+			create := session.Txn{Then: []session.Action{{Kind: reference.Put, Key: []byte(prefixes[1-i] + "new")}}}
+			s.Transact(client, fences[i].Guard(create), 10*second, func(_ *session.TxnResult, err error) {
+				if ended++; errors.Is(err, session.ErrFenceEnded) {
+					s.Session(client).LiftFence(fences[i], 0, second, func(*session.Fence, error) {})
+				} else if err != nil {
+					s.Error(err)
+				}
+			})
+		}
+		s.await("both have ended, long before their fences", reference.MaxFenceLife/2, func() bool { return ended == len(clients) })
 	})
 }
 
