@@ -10,12 +10,17 @@ import (
 
 // Nobody reads the values, and only a live one's damage matters. A pass takes so many turns, though there are ten times as many files.
 func TestScrubFindsRotInAnyFile(t *testing.T) {
+	t.Run("of the log", func(t *testing.T) { scrubRotten(t, Brief) })
+	t.Run("of survivors", func(t *testing.T) { scrubRotten(t, Settled) })
+}
+
+func scrubRotten(t *testing.T, life Life) {
 	const values, dead, turns = 200, 7, 5
 	value := func(i uint64) []byte { return bytes.Repeat(numbered([]byte("value"), i), 40) }
 	fs := vfs.NewCrashableMem()
 	d := got(Open(testDir, tiny(fs)))
 	for i := range uint64(values) {
-		d.Set(slotKey(testShard, i), value(i))
+		d.Put(parseBulk(slotKey(testShard, i)), value(i), life)
 		flush(d)
 	}
 	d.Delete(slotKey(testShard, dead))
