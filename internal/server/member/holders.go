@@ -11,7 +11,7 @@ import (
 )
 
 // lockHolders are the transactions that a leader has prepared, and that are undecided. It has one give way to a call that waits for its
-// lock: at once if the waiter is older, and otherwise after a grace. So no deadlock lasts, and the oldest transaction always gets through.
+// lock: soon if the waiter is older, and otherwise after a grace. So no deadlock lasts, and the oldest transaction always gets through.
 // Those that an earlier leader has prepared end by their deadlines.
 //
 // Attack: a client claims a great age for its transactions, or never finishes them. Defence: each firm has an allowance for the time
@@ -37,6 +37,8 @@ type claim struct {
 	hasOverstayed  bool           // its grace, so it keeps no place. Otherwise its next attempt would have the key before the waiter
 	held           time.Duration  // for which its earlier attempts have had their locks
 }
+
+func (c *claim) isWide() bool { return c.txn != nil && len(c.txn.Actions) >= wideActions }
 
 // A claimant is the same for all attempts at a transaction.
 type claimant struct {
@@ -79,21 +81,22 @@ func (h *lockHolders) byRank(a, b *claim) int {
 // rank believes a firm that has spent its allowance only as far as this shard has seen it wait, and only for so long.
 //
 // A wide transaction would wait for the slowest of all its keys' queues, which among many rivals outlasts its caller.
-// So once it has waited, it counts as much older.
+// So once it has waited, it counts as older. That is by less than longestBelieved,
+// so that shards still agree on the order of wide rivals when an allowance is spent.
 func (h *lockHolders) rank(c *claim) reference.Time {
-	isPreferred := c.txn != nil && len(c.txn.Actions) >= wideActions && c.txn.Seniority >= wideWait
-	if !h.hasSpent(c.firm) {
-		if isPreferred {
-			return c.since - min(c.since, reference.Time(longestBelieved))
-		}
-		return c.since
+	var bonus reference.Time
+	if c.isWide() && c.txn.Seniority >= wideWait {
+		bonus = reference.Time(wideBonus)
 	}
-	seen := c.tried - min(c.tried, reference.Time(longestBelieved))
-	if isPreferred && c.tried.Sub(c.arrived) >= wideWait/2 {
-		return seen
+	if !h.hasSpent(c.firm) {
+		return c.since - min(c.since, bonus)
+	}
+	if c.tried.Sub(c.arrived) < wideWait/2 {
+		bonus = 0
 	}
 	way := reference.Time(h.usualGrace()) // more than an honest first attempt takes to get here
-	return max(c.since+way, seen, c.arrived) - way
+	seen := max(c.since+way, c.arrived) - way
+	return max(seen-min(seen, bonus), c.tried-min(c.tried, reference.Time(longestBelieved)))
 }
 
 func (h *lockHolders) hasSpent(firm charter.Firm) bool {
@@ -166,7 +169,9 @@ func (h *lockHolders) judge(o *holder, waiters []*waiter, held time.Duration) {
 		grace = usual
 	}
 	isYounger := h.byRank(&waiters[0].claim, &o.claim) < 0
-	if o.hasOverstayed = o.hasOverstayed || held > grace && !isYounger; o.hasOverstayed || isYounger {
+	o.hasOverstayed = o.hasOverstayed || held > grace && !isYounger
+	isUrgent := func(w *waiter) bool { return h.isUrgent(&w.claim, &o.claim) }
+	if o.hasOverstayed || isYounger && held > finishRounds*h.round || slices.ContainsFunc(waiters, isUrgent) {
 		o.giveWay(h.m)
 	}
 	for _, w := range waiters {
@@ -175,6 +180,12 @@ func (h *lockHolders) judge(o *holder, waiters []*waiter, held time.Duration) {
 			h.delaying, h.delayed = withFirm(h.delaying, o.firm), withFirm(h.delayed, w.firm)
 		}
 	}
+}
+
+// isUrgent reports whether a holder must give way to a waiter at once. To any other older one it does so only when it has had time to finish.
+// Most do finish, and an abort would free the key no sooner.
+func (h *lockHolders) isUrgent(waiter, holder *claim) bool {
+	return waiter.isWide() && h.byRank(waiter, holder) < 0 || h.rank(holder).Sub(h.rank(waiter)) > 2*h.usualGrace()
 }
 
 func withFirm(firms []charter.Firm, firm charter.Firm) []charter.Firm {

@@ -127,13 +127,15 @@ const (
 	lobbyCalls, lobbyBytes, serverLobbyBytes, lobbyFor = 4096, 8 << 20, 32 << 20, 3 * time.Second
 	// A holder gives way to a younger waiter after graceRounds of the shard's rounds, and no sooner than leastGrace.
 	graceRounds, leastGrace = 10, 300 * time.Millisecond
+	// It gives way to an older one after finishRounds, in which it can have taken another shard's vote and a decision.
+	finishRounds = 8
 	// A firm's locks may delay others out of turn for one part in allowancePart of the time, after a burst of allowanceBurst.
 	allowancePart, allowanceBurst = 10, time.Second
 	// While its allowance is spent, a wait counts for at most longestBelieved. Any longer one is out of turn.
 	longestBelieved = 6 * time.Second
-	// A transaction of wideActions that has waited for wideWait counts as longestBelieved older.
-	wideActions, wideWait = 32, 500 * time.Millisecond
-	// The place of an attempt that is aborted is kept for keptRounds.
+	// A transaction of wideActions that has waited for wideWait counts as wideBonus older.
+	wideActions, wideWait, wideBonus = 32, 500 * time.Millisecond, longestBelieved / 2
+	// The place of a wide attempt that is aborted is kept for keptRounds.
 	keptRounds = 8
 	// A waiter that was turned back though its keys looked free rests so long, unless a transaction ends.
 	turnedBackFor = 50 * time.Millisecond

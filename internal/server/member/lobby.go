@@ -15,7 +15,8 @@ import (
 // A lobby is a leader's lock queue. It keeps the writes and transactions that wait for a lock, oldest first, and orders each again once
 // its keys are free. Meanwhile it has those in the way give way (holders.go). It is outside the ledger, and only time depends on it.
 //
-// An attempt that is aborted keeps its place for a few rounds. Otherwise a younger one would take its key, give way to the next attempt, and so on.
+// A wide attempt that is aborted keeps its place for a few rounds. Otherwise younger ones would take its keys, give way to the next attempt, and so on.
+// A narrow one keeps only its rank: its next attempt may first wait at another shard, and the key would lie idle meanwhile.
 //
 // A call that a follower forwards is always ordered. Its caller so gets a receipt that says Locked, and a leader cannot hide
 // behind a lock that does not exist.
@@ -233,11 +234,11 @@ func (y *lobby) noteVote(q *reference.Request, v *reference.Vote, w *waiter) {
 	}
 }
 
-// keepPlace keeps that of an attempt, unless the next has come already.
+// keepPlace keeps that of a wide attempt, unless the next has come already.
 func (y *lobby) keepPlace(c claim) {
 	past := y.remember(&c)
 	past.held = max(past.held, c.held)
-	if c.hasOverstayed || len(y.waiters) == 0 && c.txn.Deadline < y.m.srv.lastLatest || len(y.waiters) >= lobbyCalls || past.deadline > c.txn.Deadline || y.kept[c.claimant] != nil {
+	if !c.isWide() || c.hasOverstayed || len(y.waiters) == 0 && c.txn.Deadline < y.m.srv.lastLatest || len(y.waiters) >= lobbyCalls || past.deadline > c.txn.Deadline || y.kept[c.claimant] != nil {
 		return
 	}
 	w := &waiter{claim: c, restsUntil: y.m.srv.Now() + keptRounds*y.holders.round}
@@ -347,7 +348,9 @@ func (y *lobby) consider(w *waiter, taken map[string]reference.Mode, now time.Du
 	w.isKeptOut = false
 	if y.m.copy.Records() == nil || w.isMoot || w.txn != nil && w.txn.Deadline < y.m.srv.lastLatest {
 		y.release(w)
-		y.holdPlace(w)
+		if w.isWide() {
+			y.holdPlace(w)
+		}
 		return
 	}
 	isRested := now >= w.restsUntil
