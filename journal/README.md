@@ -68,6 +68,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [gets-take-no-locks.md](gets-take-no-locks.md): how a get of a busy account is fresh without a lock.
 - [balanced-books-and-consents.md](balanced-books-and-consents.md): how the shards keep a total, and how several firms sign one transaction.
 - [one-way-to-wait.md](one-way-to-wait.md): how transactions queue for locks and give way, and why the first rule thrashed.
+- [contended-shards-in-turn.md](contended-shards-in-turn.md): where a busy key's time went when payments collapsed, and why rivals now take their shards in one order.
 - [what-a-payment-costs.md](what-a-payment-costs.md): what tags, smaller steps and outcomes that wait gain, and why the cost is not halved.
 - [three-firms-sign-what-is-only-read.md](three-firms-sign-what-is-only-read.md): why a snapshot needs three claims, and what the check of books, consents and batches found.
 - [adds-wait-in-runs.md](adds-wait-in-runs.md): how an account takes payments while another's shard is stopped.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -149,6 +150,7 @@ func (b *bank) run(d time.Duration, hasRacers bool) {
 
 // If rivals take their shards all at once, they abort each other, and the backlog grows until most are refused. The times are simulated.
 func TestRacersAtTheirFloorsHoldUpNobodyForLong(t *testing.T) {
+	labtest.Thorough(t)
 	play(t, sim.Setting{Shards: 16}, func(s *scene) {
 		b := openBank(s)
 		s.SetLatency(22 * time.Millisecond)
