@@ -63,7 +63,8 @@ With the bonus of 6 s and the old rank of a spent firm, wide rivals aborted each
 That crowd now makes 830 to 1,090 transactions, where it made about 700. The settlement of 48 accounts takes as long as before: 14 to 28 ms, and 160 to 290 ms with round trips of 50 ms.
 An account at its floor makes about 105 payments a second, where it made about 130.
 
-REAL
+From outside, on three cores that builds and tests shared, `mixed-races` held in three runs of three. Its worst medians over two seconds were 3.7, 1.6 and 2.8 s, and they fell again when the racers stopped.
+That is slower than the 0.6 s of the one run at 198e74b0. Of the 41 to 64 that were refused in a run, most had compared a value that kept changing, and 7 to 18 were of etcd's STM.
 
 ## What is left
 
