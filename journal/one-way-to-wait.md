@@ -1,6 +1,6 @@
 # One way to wait for a lock
 
-> **Current,** but for how contended shards are taken and when a holder gives way, which [contended-shards-in-turn.md](contended-shards-in-turn.md) has changed. That mended the collapse of which the last two sections speak.
+> **Partly superseded** by [contended-shards-in-turn.md](contended-shards-in-turn.md): contended shards are now taken in turn, and a holder has time to finish. That mended the collapse of which the last two sections speak.
 
 ## The problem
 
