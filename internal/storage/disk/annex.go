@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"time"
 )
 
 // Most of the log dies young, so whatever lasts there is later copied out of it. A batch that has much of that writes it to an
@@ -21,21 +22,41 @@ const (
 	Settled             // it lasts, and comes in a large batch, so it goes to the annex
 )
 
-// worthASync is the bytes of lasting rows in a batch at which a second sync costs less than copying them later.
-const worthASync = 128 << 10
+// A second sync costs less than copying lasting rows later, once batches have worthASync bytes of them. But a batch that took longer
+// than promptBatch to gather counts only for its share of that time. Otherwise a slow sync would make the next batch large, and
+// that would wait for two syncs and make the next larger still (journal/the-peaks-device.md).
+const (
+	worthASync  = 128 << 10
+	promptBatch = 12 * time.Millisecond
+)
 
 // An annex is the state of the owner's writing to one.
 type annex struct {
-	next           address // 0 for a new file
-	lasting, usual int     // bytes of Lasting rows: in the pending batch, and in recent ones that had any
+	next           address   // 0 for a new file
+	lasting, usual int       // bytes of Lasting rows: in the pending batch, and in recent ones that had any
+	began          time.Time // when the pending batch got its first
+	now            func() time.Time
 }
 
 // takes notes a row, and reports whether it goes to the annex.
 func (a *annex) takes(life Life, size int) bool {
-	if life == Lasting {
-		a.lasting += size
+	if life != Lasting {
+		return life == Settled
 	}
-	return life == Settled || life == Lasting && max(a.lasting, a.usual) >= worthASync
+	if a.lasting == 0 {
+		a.began = a.now()
+	}
+	a.lasting += size
+	return max(size, a.usual) >= worthASync
+}
+
+// endBatch counts the pending batch's lasting rows among the usual. No single batch is enough to begin an annex.
+func (a *annex) endBatch() {
+	if a.lasting == 0 {
+		return
+	}
+	prompt := int(time.Duration(a.lasting) * promptBatch / max(a.now().Sub(a.began), promptBatch))
+	a.usual, a.lasting = (7*a.usual+min(prompt, 3*worthASync))/8, 0
 }
 
 func (d *fileDisk) Put(k BulkKey, value []byte, life Life) Hint {
@@ -72,10 +93,7 @@ func (b *batch) addToAnnex(k BulkKey, value []byte) extent {
 // commitAnnex moves on beyond a batch.
 func (d *fileDisk) commitAnnex(b *batch) {
 	a := &d.annex
-	if a.lasting > 0 {
-		a.usual, a.lasting = (3*a.usual+min(a.lasting, 4*worthASync))/4, 0
-	}
-	if b.annex == nil {
+	if a.endBatch(); b.annex == nil {
 		return
 	}
 	if a.next = b.annexEnd(); a.next.offset() >= d.files.full {

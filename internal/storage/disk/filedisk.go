@@ -110,7 +110,7 @@ func Open(dir string, o Options) (Disk, error) {
 	}
 	d := &fileDisk{
 		files: files{fs: o.FS, dir: dir, full: cmp.Or(o.FileBytes, 64<<20), holding: o.Holding}, lock: lock,
-		top: newLayer(), frozenAt: time.Now(), layerAge: layerAge, readers: new(atomic.Int32),
+		top: newLayer(), frozenAt: time.Now(), layerAge: layerAge, annex: annex{now: time.Now}, readers: new(atomic.Int32),
 		wake: make(chan struct{}, 1), stopped: make(chan struct{}), maintained: make(chan struct{}), failed: make(chan struct{}),
 	}
 	d.progress.L, d.collector = &d.mu, collector{d: d, due: true, eager: o.Eager, notBefore: time.Now().Add(collectEvery)}

@@ -84,19 +84,34 @@ func TestLastingRowsLeaveTheLogOnlyInLargeBatches(t *testing.T) {
 	fs := vfs.NewMem()
 	d := got(Open(testDir, Options{FS: fs}))
 	defer func() { orPanic(d.Close()) }()
+	d.(*fileDisk).annex.now = func() time.Time { return time.Time{} }
 	hasAnnex := func() bool { return strings.Contains(fmt.Sprint(got(fs.List(testDir))), ".survivors") }
 	if putMany(d, 1000, Lasting); hasAnnex() {
 		t.Error("small batches pay for a second sync")
 	}
 	var logged int
-	for batch := range 20 {
+	for batch := range 40 {
 		for i := range 200 {
 			d.Put(BulkOf(rowValue, testShard, uint64(200*batch+i)), make([]byte, 1024), Lasting)
 		}
 		logged += len(d.(*fileDisk).pending.bytes)
 		flush(d)
 	}
-	if !hasAnnex() || logged > 20*200*1024/4 {
+	if !hasAnnex() || logged > 40*200*1024/4 {
 		t.Errorf("the log has taken %d bytes of large batches", logged)
+	}
+}
+
+// Rows come at an even rate that is too low for an annex, and some syncs take long.
+func TestBatchesThatASlowSyncHasMadeLargePayForNoSecondSync(t *testing.T) {
+	var now time.Time
+	a := annex{now: func() time.Time { return now }}
+	for _, rounds := range []int{1, 1, 2, 3, 40, 40, 40, 10, 10, 10, 10, 10, 10, 10, 1, 1} {
+		for range 100 * rounds {
+			if now = now.Add(promptBatch / 100); a.takes(Lasting, worthASync/150) {
+				t.Fatalf("a batch of %d rounds goes to the annex", rounds)
+			}
+		}
+		a.endBatch()
 	}
 }
