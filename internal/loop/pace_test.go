@@ -9,8 +9,9 @@ import (
 
 // queueing is the load of a process that takes turns of 200 µs on a processor which is busy for that share of the time.
 func queueing(share float64) tuning.Load {
+	const waking = 35 * time.Microsecond // even an idle processor takes at least that long, in a virtual machine
 	share = min(share, 0.99)
-	return tuning.Load{Demand: 2, Wait: time.Duration(float64(200*time.Microsecond) * share * share / (1 - share))}
+	return tuning.Load{Demand: 2, Wait: waking + time.Duration(float64(200*time.Microsecond)*share*share/(1-share))}
 }
 
 func TestAProcessThatFillsItsProcessorsBatchesThoughItNeverWaits(t *testing.T) {
