@@ -13,15 +13,46 @@ import (
 //
 // Clocks bear only on speed. A frame that misses its step is read at a later one.
 
-// The moments of a round's steps, in hundredths of it.
-const (
-	// A server sweeps for calls, and then for entries and late calls. It sweeps for vouches only if its owner asks.
-	callsAt, entriesAt, vouchesAt moment = 0, 38, 84
-	// A client hears the answers to its reads, sends, and hears the replies to its writes.
-	answersAt, sendsAt, repliesAt moment = 36, 68, 2
+// A timetable has the moments of a round's steps, in hundredths of it.
+type timetable struct {
+	// A server sweeps for calls as the round begins, then for entries and late calls, and then for vouches.
+	entriesAt, vouchesAt moment
+	// A client sends once, and hears replies several times.
+	sendsAt moment
+	hearsAt []moment
+	// These steps come in every round.
+	server, client []moment
+}
+
+const callsAt moment = 0
+
+var (
+	// Rounds are short while processors have room. Steps then end soon, and further ones are worth their cost.
+	roomy = timetable{
+		entriesAt: 34, vouchesAt: 72, sendsAt: 80, hearsAt: []moment{4, 30, 54, 80},
+		server: []moment{callsAt, 34, 72}, client: []moment{4, 30, 54, 80},
+	}
+	// In long rounds they would cost a tenth more and save no time. So a server sweeps for vouches only if its owner asks.
+	crowded = timetable{
+		entriesAt: 38, vouchesAt: 84, sendsAt: 68, hearsAt: []moment{2, 36},
+		server: []moment{callsAt, 38}, client: []moment{2, 36, 68},
+	}
 )
 
-var serverSteps, clientSteps = []moment{callsAt, entriesAt}, []moment{answersAt, sendsAt, repliesAt}
+func timetableOf(round time.Duration) *timetable {
+	if round < longestRound {
+		return &roomy
+	}
+	return &crowded
+}
+
+// steps returns the moments at which a sweeper wakes unasked.
+func (t *timetable) steps(isServer bool) []moment {
+	if isServer {
+		return t.server
+	}
+	return t.client
+}
 
 // A moment recurs in every round.
 type moment int
@@ -65,11 +96,12 @@ func stepBetween(last, now time.Time, round time.Duration, isServer bool) Step {
 		}
 		return false
 	}
+	t := timetableOf(round)
 	if !isServer {
-		return Step{Sends: hasCome(sendsAt), hearsServers: hasCome(answersAt, repliesAt)}
+		return Step{Sends: hasCome(t.sendsAt), hearsServers: hasCome(t.hearsAt...)}
 	}
-	s := Step{HoldsSync: hasCome(callsAt) && !hasCome(entriesAt), hearsClients: hasCome(serverSteps...)}
-	s.hearsServers = s.hearsClients || hasCome(vouchesAt)
+	s := Step{HoldsSync: hasCome(callsAt) && !hasCome(t.entriesAt), hearsClients: hasCome(callsAt, t.entriesAt)}
+	s.hearsServers = s.hearsClients || hasCome(t.vouchesAt)
 	return s
 }
 
@@ -93,7 +125,8 @@ func (l *Loop) SweepForVouches() {
 	if round == 0 {
 		return
 	}
-	if wait := untilNext(round, wall, vouchesAt); wait < untilNext(round, wall, serverSteps...) {
+	t := timetableOf(round)
+	if wait := untilNext(round, wall, t.vouchesAt); wait < untilNext(round, wall, t.server...) {
 		l.sweepers[0].alarm.Set(wait)
 	}
 }
@@ -114,7 +147,7 @@ func (b *sweeper) run() {
 		if b.step = (Step{}); round != 0 {
 			b.step, last = stepBetween(last, now, round, b.isServer()), now
 			b.step.Sends = b.step.Sends && b.isFirst
-			b.alarm.Set(untilNext(round, now, b.steps...)) // before the owner can ask for an earlier one
+			b.alarm.Set(untilNext(round, now, timetableOf(round).steps(b.isServer())...)) // before the owner can ask for an earlier one
 		}
 		if b.step == (Step{}) {
 			<-b.unrun

@@ -40,7 +40,6 @@ type sweeper struct {
 	*Loop
 	conns   *transport.Sweeper
 	isFirst bool
-	steps   []moment
 	alarm   *tuning.Alarm
 	begun   chan struct{} // signalled when rounds begin
 	// unrun has a token for each sweep that the owner has yet to run. A server's sweeps wait for
@@ -63,13 +62,13 @@ type heard struct {
 type spent struct{ bytes, signatures int }
 
 func (l *Loop) startSweeper(conns *transport.Sweeper) {
-	ahead, steps := 2, clientSteps
+	ahead := 2
 	if l.isServer() {
-		ahead, steps = 1, serverSteps
+		ahead = 1
 	}
 	b := &sweeper{
 		Loop: l, conns: conns, isFirst: len(l.sweepers) == 0, begun: make(chan struct{}, 1), unrun: make(chan struct{}, ahead),
-		steps: steps, alarm: tuning.NewAlarm(), batch: l.Checker.NewBatch(), keptOut: map[charter.ID]time.Duration{},
+		alarm: tuning.NewAlarm(), batch: l.Checker.NewBatch(), keptOut: map[charter.ID]time.Duration{},
 	}
 	l.sweepers = append(l.sweepers, b)
 	l.jobs.Go(b.run)
