@@ -1,6 +1,6 @@
 # Rounds that begin by the clock
 
-> **Current.**
+> **Partly superseded** by [the-peaks-device.md](the-peaks-device.md), which shortens the rounds of light loads and gives them more steps.
 
 ## The problem
 
