@@ -1,6 +1,6 @@
 # Rounds that begin by the clock
 
-> **Partly superseded** by [the-peaks-device.md](the-peaks-device.md), which shortens the rounds of light loads and gives them more steps.
+> **Partly superseded** by [the-peaks-device.md](the-peaks-device.md): light loads now have shorter rounds, with more steps.
 
 ## The problem
 

@@ -11,7 +11,7 @@ With [rounds](rounds.md), the peak's p99 was 49 to 135 ms on calm hosts, and nob
     gateways: compare -systems ledgerwatch -shifting -keys 30000 -rate 30000 -timeout 3s
 
 Runs were on 32-core AMD EPYC virtual machines unless they say otherwise, and each table is from another machine. No answer was wrong.
-Two machines of the first four had about half of their time withheld by the host. There the peak failed 19 to 68% of its calls with any design, and those runs are left out.
+Two machines of the first four had up to half of their time withheld by the host. There the peak failed 19 to 71% of its calls with any design, and those runs are left out.
 
 ## Where the time goes
 
@@ -84,6 +84,26 @@ These runs, in turns, have all three changes, with the new timetable in every ro
 
 So light loads buy their shorter waits with processors that were idle. The peak paid 9% for nothing, and **long rounds therefore keep the old timetable.**
 The gateways' gain is nearly all the length's: with servers fixed at 3 ms, the timetables gave medians of 7.6 and 7.0 ms.
+
+## Beside the last release
+
+These ran in turns, for 5 s through gateways, 7 s on the thin load and 45 s at the peak. The host withheld 6% from the first turn of 63a61d31, 1% from today's first peak, and under 0.5% from the rest.
+
+| | µs a call | Median read, ms | Median write, ms | Worse p99, ms | Failed calls |
+|---|---|---|---|---|---|
+| Gateways: 63a61d31 | 455, 448, 441 | 5.3, 3.7, 3.4 | 11.0, 7.7, 7.0 | 31, 23, 19 | None |
+| Now | 400, 408, 389 | 3.6, 3.7, 3.3 | 7.6, 7.5, 6.9 | 16, 16, 15 | None |
+| Thin: 63a61d31 | 455, 415, 411 | 12.7, 6.8, 6.6 | 23.5, 11.8, 11.4 | 57, 23, 21 | None |
+| Now | 338, 339, 329 | 7.8, 7.5, 7.3 | 13.4, 12.9, 12.3 | 30, 30, 29 | None |
+| Peak: 63a61d31 | 102, 100, 99 | 164, 25, 19 | 210, 38, 32 | 792, 351, 109 | 1,820, 0, 0 |
+| Now | 84, 86, 88 | 21, 18, 19 | 31, 26, 28 | **1,182, 51, 360** | **1,911**, 0, 0 |
+
+- **Gateways at 30,000 a second are no slower than 63a61d31,** for a tenth less. The median write is still about 1 ms above etcd's.
+- **The thin load is still slower,** by 1 ms at the median and 7 at the p99. Its p99 was 24 above, so probably some process spends a while in long rounds, which have the old timetable.
+- **The peak still stalls in two runs of three,** and misses every target. These runs had no timers. The third's reads had a p99 of 75 ms, which points to syncs again.
+- The peak costs about 86 µs here, and 79 before on another machine. Probably some of its servers now choose short rounds. Those two builds were not run in turns.
+
+What stands in the way is the bytes that 24 servers write to one device, and then the steps' work, which fills three quarters of the machine.
 
 ## What failed
 
