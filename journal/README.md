@@ -102,6 +102,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [beyond-memory.md](beyond-memory.md): reading ahead, caches, and the space and time that storage takes. *Partly superseded.*
 - [what-grows-with-the-data.md](what-grows-with-the-data.md): descriptors, an idle server's garbage, the scrubber's pass, and an import's memory.
 - [a-shard-at-its-real-size.md](a-shard-at-its-real-size.md): two million records in one shard, where a refill's time goes, and a format that we did not build. *Partly superseded.*
+- [exports-in-parts.md](exports-in-parts.md): how an export outlasts the window with no hold, what limits its speed, and a whole server under faults.
 - [hints-and-annexes.md](hints-and-annexes.md): format 4, its figures beside format 3 and Pebble, and why its targets conflict.
 - [deleted-keys-and-earlier-versions.md](deleted-keys-and-earlier-versions.md): listings leap over deleted keys, and an export's pages bring their histories.
 - [what-has-expired.md](what-has-expired.md): the state says what has expired, and whose word counts where it cannot.

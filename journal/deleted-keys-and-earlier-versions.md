@@ -1,6 +1,6 @@
 # Ranges that paid for more than they returned
 
-> **Current.** Both were found by independent, model-run tests at 63a61d31.
+> **Partly superseded** by [exports-in-parts.md](exports-in-parts.md): an export is now shared in another way. Both were found by independent, model-run tests at 63a61d31.
 
 Each figure is of four servers with 64 shards and 30,000 records, on three cores of a very busy machine. Each change ran three times, in turns with its parent.
 
