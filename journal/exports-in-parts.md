@@ -72,3 +72,8 @@ A warming only fills caches, and the walk reads everything again. Handing its ro
 
 After the proven lie, three servers each refilled eight shards on one core each, and a quarter of the calls failed for 105 s. We did not record their errors. One refill alone failed none, and had filled the cores too, with no function standing out in the profile.
 Filling gets at least half of the deciding goroutine, and its suppliers and the index's compactions come on top. **This is not mended.** Pausing the fetches while a server sheds calls is the next thing to try, but it lengthens the time with two copies, and we had no second union of that size to try it on.
+
+## Earlier versions
+
+Once plain exports were faster, one with two versions of each record took four times as long as one with one: 3.6 s against 0.9. A server read each earlier version twice, the second time for its salt.
+With one read that took 1.5, 1.7 and 2.0 s, against 0.8, 0.7 and 0.6. Each key with a history still costs a frame of its own, and a cold read on the deciding goroutine.

@@ -13,15 +13,13 @@ func (n *Node) history(client charter.ID, f *frame.HistoryAsk) *frame.History {
 		return answer
 	}
 	records := n.store.Copy(n.charter().ShardOf(f.Key))
-	answer.Versions, answer.Whole = records.History(f.Key, f.From, f.Limit), records.HasVersionsThrough(f.From.Index)
+	answer.Versions, answer.Whole = records.SaltedHistory(f.Key, f.From, f.Limit), records.HasVersionsThrough(f.From.Index)
+	if !f.Values {
+		return answer
+	}
 	bytes := 0
-	for i, encoded := range answer.Versions {
-		v, _ := reference.ParseVersion(encoded) // the store has just parsed it
-		salt, _ := records.Salt(v.Link())
-		answer.Versions[i] = append(salt[:], encoded...)
-		if !f.Values {
-			continue
-		}
+	for i, salted := range answer.Versions {
+		v, _ := reference.ParseVersion(salted[reference.SaltSize:]) // the store has just parsed it
 		answer.Values = append(answer.Values, records.Value(new(v.Record())))
 		if bytes += len(answer.Values[i]); bytes >= frame.MaxPartBytes {
 			answer.Versions = answer.Versions[:i+1]

@@ -2,6 +2,7 @@ package store
 
 import (
 	"quayside.example/ledgerwatch/internal/storage/disk"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/trie"
 )
 
@@ -24,4 +25,11 @@ func (c *Copy) MisplaceNodes() {
 			c.writeNode(l.ref.Place, l.Node, disk.Brief)
 		}
 	}
+}
+
+// Salt returns the salt of a version's value, for as long as the version is kept.
+func (c *Copy) Salt(l reference.Link) (salt [reference.SaltSize]byte, ok bool) {
+	v, row, _ := c.version(l)
+	copy(salt[:], row)
+	return salt, v != nil
 }

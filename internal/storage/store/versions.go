@@ -180,22 +180,24 @@ func (c *Copy) version(l reference.Link) (v *reference.Version, row versionRow, 
 	return v, row, slot
 }
 
-// Salt returns the salt of a version's value, for as long as the version is kept. If the value had expired when
-// the version was fetched, the salt is only the supplier's word. A wrong one makes no false value pass.
-func (c *Copy) Salt(l reference.Link) (salt [reference.SaltSize]byte, ok bool) {
-	v, row, _ := c.version(l)
-	copy(salt[:], row)
-	return salt, v != nil
-}
-
-// History returns at most limit encoded versions of a key, from a link back, as far as they are kept.
-func (c *Copy) History(key []byte, from reference.Link, limit int) (list [][]byte) {
+// SaltedHistory returns at most limit encoded versions of a key, from a link back, as far as they are kept, each after its value's salt.
+// If the value had expired when the version was fetched, the salt is only the supplier's word. A wrong one makes no false value pass.
+func (c *Copy) SaltedHistory(key []byte, from reference.Link, limit int) (list [][]byte) {
 	for len(list) < limit && from.Revision != 0 {
 		v, row, _ := c.version(from)
 		if v == nil || !bytes.Equal(v.Write.Key, key) {
 			break
 		}
-		list, from = append(list, row.encoded()), v.OfKey
+		list, from = append(list, row), v.OfKey
+	}
+	return list
+}
+
+// History is [Copy.SaltedHistory] without the salts.
+func (c *Copy) History(key []byte, from reference.Link, limit int) [][]byte {
+	list := c.SaltedHistory(key, from, limit)
+	for i, row := range list {
+		list[i] = versionRow(row).encoded()
 	}
 	return list
 }
