@@ -18,3 +18,14 @@ The price is that a developer who forgets that setting learns of some failures o
 
 **A second gain.** Those packages used to compete at full priority with the tests of real unions, which go by the clock. The test stage now also runs 8 packages and 8 tests of each at once, in place of 32 and 32.
 That is about two tests for each core, as on a machine with two.
+
+## Looking for tests that depend on time
+
+Repeating the tests of real unions on six crowded cores failed none. So we paused each test program at random, for 0.1 to 4 s at a time.
+
+| Found | State |
+|---|---|
+| A client's test needed a put to be refused within the last 40 ms of its context. | Mended: it waits for the session's verdict. |
+| With pauses of 0.1 to 0.4 s for half of the time, a `recover` took over 100 s, and two tests of `backup` gave up. | Open. The likely cause is that a server's own pause restarts its wait for dead peers (`Peers.Waited`). |
+| Under the race detector, with about a third of a core for each union, two tests of leases were refused or waited in vain. | Open. Each passed in 15 s with more room. |
+| CometBFT closes a channel on which it still takes `SIGHUP`, so a hang-up ends a councillor with a panic. | Left. A hang-up ends our other programs too, and the units restart them. |
