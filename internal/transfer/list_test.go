@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"reflect"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -52,12 +53,12 @@ func TestAChangeOfRightsFailsAListing(t *testing.T) {
 	}
 }
 
-// After its first page a listing goes shard by shard. It is interrupted there, and must give what ranges give.
+// After its first page a listing goes shard by shard. It is interrupted there, and must give what ranges give. Its pages are made short.
 func TestALongListingIsThatOfRanges(t *testing.T) {
 	t.Parallel()
 	u := start(t, 3, only("c2", "k7"))
 	var lines bytes.Buffer
-	for i := range 18_000 {
+	for i := range 600 {
 		key := fmt.Sprint([]string{"k1", "k8", "k9{tag}"}[i%3], i)
 		fmt.Fprintf(&lines, `{"key": %q, %s}`+"\n", key, map[bool]string{false: `"value": "v"`, true: `"deleted": true`}[i%10 == 0])
 	}
@@ -83,8 +84,10 @@ func TestALongListingIsThatOfRanges(t *testing.T) {
 	ctx, interrupt := context.WithCancel(u.Context())
 	defer interrupt()
 	var pages atomic.Int32
+	limit := regexp.MustCompile(`limit=\d+`)
 	u.before = func(r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, "/keys") && pages.Add(1) == 5 {
+		r.URL.RawQuery = limit.ReplaceAllString(r.URL.RawQuery, "limit=20")
+		if strings.HasSuffix(r.URL.Path, "/keys") && pages.Add(1) == 9 {
 			interrupt()
 		}
 	}
@@ -92,7 +95,7 @@ func TestALongListingIsThatOfRanges(t *testing.T) {
 		t.Error("an interrupted listing passes for a whole one")
 	}
 	must(u.gateway().List(u.Context(), listing, show))
-	if len(want) != 16_201 || !reflect.DeepEqual(got, want) {
+	if len(want) != 541 || !reflect.DeepEqual(got, want) {
 		t.Errorf("it has %d keys, and ranges have %d, or they differ", len(got), len(want))
 	}
 }
