@@ -195,7 +195,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [third-simulator.md](third-simulator.md): an oracle that reads every frame, what it found, and how it finds each planted bug.
 - [model-of-epochs.md](model-of-epochs.md): the model of the third design, and three faults that it found in recovery.
 - [changed-fault-tests.md](changed-fault-tests.md): which fault tests became weaker with rules 5, and what was put back.
-- [verdicts.md](verdicts.md): each promise, checked after the last fix.
+- [verdicts.md](verdicts.md): each promise on real processes under rules 5, what the check found, and what it has not judged.
 - [levelling-off.md](levelling-off.md): memory and disks over 100 minutes of a steady load.
 - [crooked-gateways-and-wrong-clocks.md](crooked-gateways-and-wrong-clocks.md): payments beside a gateway that cheats and clocks that are wrong, and a judge of strict serializability.
 - [lab.md](lab.md): faults, load and histories on real processes. *Partly superseded.*

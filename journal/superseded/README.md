@@ -521,3 +521,4 @@ But two signatures of three are not final, and the patches for that never conver
 - [writes-across-a-waiver.md](writes-across-a-waiver.md): a client's write from before a waiver ended as unknown if a later one overtook it.
 - [the-middle-clock.md](the-middle-clock.md): why one slow clock no longer backdates writes (K4, W2202).
 - [the-unions-time.md](the-unions-time.md): what rests on clocks, and why the time runs by timers.
+- [verdicts-under-rules-4.md](verdicts-under-rules-4.md): each promise as it stood at 6230474f, with the only independent verdicts on rows 101 to 158.
