@@ -1,0 +1,48 @@
+# A verdict on each promise
+
+> **Current.** These runs were on real processes, on eight cores of a shared machine, and on the builds from 4ad42a4c to 8298228d. Few were on the last of those.
+
+The numbers are those of [the promises](../docs/promises.md). *Held* speaks only of these runs: that page names the open bugs which break a row.
+
+## What was played
+
+`blackbox` played 232 of its 237 scenarios in 456 runs, with over six million calls. Nearly all had seed 1, and 173 also had a seed from 2 to 4.
+It left out `firm-returns` and `pay-overload`, which are known to break, and the three `lease-` scenarios with a rogue.
+After the first forty runs the unions' disks were in memory, because the machine's disk was busy with other work. So these runs say little about slow syncs.
+
+**No run lost an acknowledged write, gave a stale read, tore a payment, framed an honest server or left a scripted lie unproven.** Every row that the scenarios judge held, except these:
+
+| Row | Scenario | What was seen | Now |
+|--:|---|---|---|
+| 282 | `lease-*` | A wrong answer, with no need of a fault. Two or three deletes of a range in 40 left a key from before their revision. | Mended by [fences](fences.md). It has held in every run since. |
+| 63 | `mixed-time` | After a pause of 13 s, a third of the payments were refused for 80 s, in two runs of two. | It held once after [the mend of contention](contended-shards-in-turn.md). |
+| 47 | `pay-firms` | A change of councillors pauses writes for 2 s. Payments then queued for 8 s, and 10 of 1,655 were refused. | Likewise. |
+| 63 | `gateway-abandons` | After that mend, payments fell to a quarter. Once the rogue had died, a transaction on every account took 14.2 s, where 10 are allowed. | **Open.** It was one run of five, with eight unions on eight cores. The cause was not traced. |
+| 12 | `pay-failover` | Servers complained that others kept stalling, and stand-ins still had seats after 60 s. | **Undecided.** It broke twice while its cores were full, and held once. CI does not draw it. |
+
+Rows 35, 38 and 52 held here, but have open bugs. So **row 38 counts as broken,** by H3404. Rows 18 and 50 need [several machines](../docs/promises.md#on-separate-machines), and were not judged.
+
+Five early runs were starved, with eight unions on eight cores and the busy disk: `damage`, `pay-graceful`, `pay-failover`, `mixed-firm-dies` and `mixed-time`. They broke only promises of time, and count as void.
+`damage`, `pay-graceful` and `mixed-firm-dies` held with more room. CI now plays 12 unions at once on 32 cores, where it played 20.
+
+## What is newly judged
+
+| Rows | Scenarios | Verdict |
+|---|---|---|
+| 280, 281 | Seven `lease-` scenarios, with kills, pauses, cuts, amendments, sleeping shards and leaps of the clocks | Held. In `lease-clocks`, for example, 17 of 551 guarded writes came from former holders, and each was stopped. |
+| 173, 174 | `policy` | Held in 10 runs or more |
+| 204 | `revert` | Held in 10 runs or more |
+| 31 | `export-parts` | Held in 10 runs. It does not import the parts. |
+| 200 to 203 | `archive-pause`, `archive-cuts`, `archive-outage` | Held. They read all the archives together, and forge none. |
+
+The rows under "Outside that check" have only Go tests. Rows 101 to 158 were [last judged independently](superseded/verdicts-under-rules-4.md) under rules 4.
+
+## Checks that were wrong
+
+- **`archive verify` let a shortened archive pass.** Commit ca7274db excused the last three seconds of a server that has left a shard, and measured them by the times of its own files.
+  Such a server could sign its files again with later times, and drop any part. A test with a drained server got no finding at all.
+  The seconds now go by the clocks in the receipts. A stand-in also owes the beginning of its turn, unless it has a checkpoint. No false value could pass, since each is held against a receipt.
+- **`rot-unread` spoilt nothing.** `format-4` keeps large values outside the log, where the scenario did not look. It, `rot` and `damage` now spoil both kinds of file. The scenario had said that it was not played, so it never counted as held.
+
+Two earlier excuses are gone. The test that skipped two failing seeds went with the code that it tested, and a `recover` no longer excuses revisions after its end (`TestARecoveryExcusesNoRevisionAfterItsEnd`).
+A search by Porcupine that does not finish counts as undecided, in `blackbox` and in the lab's history. `blackbox` does not start one on a key with over 200 calls or four writes in doubt, which it judges by revisions alone.
