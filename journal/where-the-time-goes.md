@@ -18,6 +18,11 @@ The first runs left two more, for the same machines and eight of two cores for t
 5. **Which of these shortens the tail:** longer rounds at servers, no rest between the council's blocks, or a slow server staying out for longer?
 6. **What does the last build give for five minutes,** and through a firm's death and return?
 
+The last build left two, since the union's time and the disk's format are both new.
+
+7. **Does a power cut lose a write, or a wrong clock give a wrong answer?** Eight machines of one core, and one for the check, are enough.
+8. **Do 1,000 servers and 10,000 shards lose 300, prove a fork meanwhile, and settle?** Idle, they nearly fill one machine, so that takes 100 of two cores, and eight for the councillors.
+
 ## The machines, and the limit
 
 They are virtual, and their network is a tunnel that costs each machine more than its servers do. Hosts withheld 3 to 5% of the median machine's time, 15 to 20% at the ninth decile, and up to 70%. So no p99 here is what calm machines would give.
