@@ -121,6 +121,25 @@ This was at 127,000 calls a second. The firm's 30 servers and its councillor wer
 
 All its servers were trusted within 13 s. Thirty gateways failed no call. The other two were short of processor time, and one of them failed calls from before the kill.
 
+## Power, clocks and a thousand servers
+
+These ran at 8483ca3d. **Row 50 held,** on eight machines of one core with 64 shards, as did every other row that was judged.
+In `power` all eight lost power amid 16,097 calls, a file that had not been synced came back empty on each, and every shard served within 3 s. In `clocks` one clock was an hour ahead and another an hour behind, amid 30,248 calls.
+
+**1,000 servers with 10,000 shards did not settle.** They ran ten to a machine of two cores, at 20,000 calls a second with a time-out of 3 s. The median machine was 90% full before any fault, of which 13% was withheld, and 96% full afterwards. No answer was wrong.
+
+| | Shards that served | At home | Calls that failed |
+|---|--:|--:|--:|
+| With no fault, after a minute of load | 9,677 | 3,567 | 2% |
+| 310 servers, chosen at random, are down for 45 s. About 2,300 shards have then lost two members | 7,850 to 8,090 | 1,150 to 1,370 | 30% |
+| 30 s after their return | 8,333 | 2,791 | 46% |
+| 90 s after it | 8,868 | 2,409 | 33% |
+
+One server forked during the outage. A gateway had the proof within about 2 s, every server that ran later logged it, and nobody else was exposed. All but 13 servers were trusted 12 s after the return, and about as many were suspected at each later look.
+
+The machines were too small, so this is no verdict on the target. But it shows that **on machines that are all nearly full, replacing servers for their stalls still feeds itself.** 63a61d31's nearest run, on larger machines, had 2% of its shards changing epoch after 30 s.
+The run also found [H4200](bugs/bug-h4200-a-false-alarm-after-a-gap.md).
+
 ## What failed
 
 - **Shorter rounds, or none.** With 3 or 6 ms everywhere the median write took 97 ms against 68, and with none 172. Servers took 81 to 86 cores against 72, and the machines filled.
@@ -139,4 +158,5 @@ All its servers were trusted within 13 s. Thirty gateways failed no call. The ot
    Those that no server concludes on are sent again for as long as ledgers are kept, and each costs its witnesses a look. Most name a point that the witness does not have, or reach one that has no records.
 4. **A change of epoch stops its shard for a round of the council.** While some machines are always slow, that keeps the p99 above a third of a second.
 
+The runs in turns with 63a61d31, and that of a firm's death, were made just before [shorter rounds for light loads](the-peaks-device.md) landed.
 The patch applies to 4c590cc4, and has the switches of the trials that concern gateways and the council.

@@ -13,7 +13,7 @@ import (
 // only the present one. A client that has missed that epoch asks the members for its base, and uses the shard once two of them,
 // and so an honest one, have answered alike. One that does not remember it gives a later base, or none, and so denies nothing.
 
-// A gap is the epochs of a shard that a client has missed since its mark.
+// A gap is the epochs of a shard that a client has missed since its mark. While it is open no answer counts, so the mark stays where it was asked about.
 type gap struct {
 	ask    frame.BaseAsk
 	askAt  [charter.Seats]time.Duration

@@ -4,10 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/sealing"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 )
 
@@ -121,4 +125,42 @@ func TestAWriteOfAnOlderEraHasAnUnknownOutcome(t *testing.T) {
 	if w.wait(write, session.ErrUnknown); write.took > 0 || w.wait(read, nil).Found || w.do(get("k")).Found {
 		t.Errorf("the write took %v, or was applied again", write.took)
 	}
+}
+
+// answerDirectly returns a function that gives the session the present members' answers to a direct read.
+func (w *world) answerDirectly(read frame.Call) (deliver func()) {
+	c, e := w.union.Charter(), w.shards[read.Shard].epoch
+	reply := w.order(frame.Call{Shard: read.Shard, Request: read.Request})
+	found, err := reference.ParseResult(reply.Answers[0].Encoded)
+	w.must(err)
+	answer := &epoch.Answer{Request: read.Request.Digest(), Record: epoch.RecordHash(&found.Record), Clock: reference.Time(w.exactly())}
+	said := epoch.Vouch{Shard: e.Shard, Epoch: e.Number, Point: reply.Vouches[0].Point, Answer: answer}
+	return func() {
+		shown := &frame.Shown{Record: found.Record, Value: reply.Answers[0].Value}
+		for _, p := range e.Seats {
+			sealer := sealing.NewSealer(charter.NewSigner(c, chartertest.KeyOf(c, p.Server)), p.Incarnation, 1)
+			w.tell(p.Server, &frame.Answers{Parcel: &sealer.Seal(chain.Nonce{}, [][]byte{said.Append(nil)}).Parcels[0], Shown: []*frame.Shown{shown}})
+			shown = nil
+		}
+	}
+}
+
+// H4200.
+func TestALateDirectReadRaisesNoAlarmWhileMembersAreAskedAboutAnOldEpoch(t *testing.T) {
+	w := newWorld(t, 1)
+	w.do(put("k", "v"))
+	for range 4 { // the session hears of each epoch, and one more will push out the one just after its mark
+		w.replaceLeader(0)
+		w.run(2 * time.Second)
+	}
+	w.othersWrite("k")
+	o, read := w.intercept(session.Op{Kind: reference.Get, Key: []byte("k")})
+	deliver := w.answerDirectly(read)
+	w.replaceLeader(0)
+	w.tell(w.members(0)[0], &frame.Decisions{Epochs: []*epoch.Certified{w.shards[0].epoch}})
+	deliver()
+	if w.wait(o, nil); string(o.Value) != "theirs" {
+		t.Errorf("the read gave %q", o.Value)
+	}
+	w.do(put("k", "w"))
 }
