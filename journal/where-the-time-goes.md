@@ -131,7 +131,7 @@ In `power` all eight lost power amid 16,097 calls, a file that had not been sync
 | | Shards that served | At home | Calls that failed |
 |---|--:|--:|--:|
 | With no fault, after a minute of load | 9,677 | 3,567 | 2% |
-| 310 servers, chosen at random, are down for 45 s. About 2,300 shards have then lost two members | 7,850 to 8,090 | 1,150 to 1,370 | 30% |
+| 310 servers, chosen at random, are down for 45 s. About 2,300 shards have then lost two members | 7,850 to 8,090 | 1,150 to 1,370 | 28% |
 | 30 s after their return | 8,333 | 2,791 | 46% |
 | 90 s after it | 8,868 | 2,409 | 33% |
 
