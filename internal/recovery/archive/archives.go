@@ -47,13 +47,18 @@ type shelf struct {
 	sections []*stored // by the entries with which they begin
 	images   []*image  // whole ones, newest first
 	settled  map[spot]uint64
-	markedAt time.Time // of the last file with a mark
+	markedAt time.Time          // of the last file with a mark
+	dates    map[spot]time.Time // of the last with a mark at each spot
 }
 
 // A spot is an entry in an era.
 type spot struct {
 	era   int
 	index uint64
+}
+
+func (p spot) compare(q spot) int {
+	return cmp.Or(cmp.Compare(p.era, q.era), cmp.Compare(p.index, q.index))
 }
 
 // Find returns the archives in some directories, each of which is one, or has them as its folders. It reads only their amendments.
@@ -164,7 +169,7 @@ func (a *Archives) Load(only []charter.Shard) {
 
 func (a *Archives) shelf(s charter.Shard) *shelf {
 	if a.shards[s] == nil {
-		a.shards[s] = &shelf{settled: map[spot]uint64{}}
+		a.shards[s] = &shelf{settled: map[spot]uint64{}, dates: map[spot]time.Time{}}
 	}
 	return a.shards[s]
 }
@@ -231,6 +236,9 @@ func (a *Archives) takeMarks(h *head, isWanted func(charter.Shard) bool) {
 			if s.settled[at] = max(s.settled[at], m.settled); h.time.After(s.markedAt) {
 				s.markedAt = h.time
 			}
+			if h.time.After(s.dates[at]) {
+				s.dates[at] = h.time
+			}
 		}
 	}
 }
@@ -257,11 +265,32 @@ func (a *Archives) Servers() (names []string) {
 // LastFile returns when the archives of some shards end, by their servers' clocks. That is the earliest of the times for each.
 func (a *Archives) LastFile(shards []charter.Shard) (earliest time.Time) {
 	for _, shard := range shards {
-		if s := a.shards[shard]; s != nil && !s.markedAt.IsZero() && (earliest.IsZero() || s.markedAt.Before(earliest)) {
-			earliest = s.markedAt
+		if at := a.shards[shard].currentAt(); !at.IsZero() && (earliest.IsZero() || at.Before(earliest)) {
+			earliest = at
 		}
 	}
 	return earliest
+}
+
+// currentAt returns the date of the last mark whose entry the shelf has reached, or zero. A writer that lags goes on writing marks without their entries.
+func (s *shelf) currentAt() (last time.Time) {
+	if s == nil {
+		return last
+	}
+	var ends []spot
+	for _, k := range s.sections {
+		ends = append(ends, spot{k.era, k.to.Index})
+	}
+	for _, m := range s.images {
+		ends = append(ends, spot{m.parts[0].era, m.point().Index})
+	}
+	end := slices.MaxFunc(append(ends, spot{}), spot.compare)
+	for at, date := range s.dates {
+		if at.compare(end) <= 0 && date.After(last) {
+			last = date
+		}
+	}
+	return last
 }
 
 // inParallel calls do for each number below n, on as many goroutines as there are processors.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"quayside.example/ledgerwatch/charter"
 )
 
 // A syncedBuffer notes its length at each sync.
@@ -51,6 +53,24 @@ func TestTheArchiveYieldsOnlyIfItIsInTheServersWayAndCanCatchUp(t *testing.T) {
 		y.serverSync.Store(int64(c.server))
 		if y.afterPiece(c.piece); y.restedAt.IsZero() == c.wantsTo {
 			t.Errorf("%s: it has rested: %t", name, !c.wantsTo)
+		}
+	}
+}
+
+func TestAnArchiveThatLagsIsDatedByItsLastEntries(t *testing.T) {
+	const later = 10 * time.Minute
+	r := newRig(t, 2)
+	r.archived(2)
+	lagging, current := r.servers[0], r.servers[1]
+	lagging.writer.queued.Add(mostHeld) // as while it rests with a full queue
+	lagging.ahead.Store(int64(later))
+	current.ahead.Store(int64(later))
+	r.work(3)
+	lagging.writer.End(lagging.now)
+	current.flush()
+	for s, isCurrent := range map[*server]bool{lagging: false, current: true} {
+		if at := r.open(s).LastFile([]charter.Shard{0, 1}); at.IsZero() || time.Until(at) > later/2 != isCurrent {
+			t.Errorf("an archive is dated %v from now, though it is %v that it is current", time.Until(at), isCurrent)
 		}
 	}
 }
