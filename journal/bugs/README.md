@@ -123,6 +123,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Wrong answers (W)
 
+- [bug-w4202-a-lagging-archive-looked-current.md](bug-w4202-a-lagging-archive-looked-current.md): an archive that lagged was dated as current.
 - [bug-w33-a-mistaken-recover.md](bug-w33-a-mistaken-recover.md): after a mistaken `recover`, a client cut off with the old members read stale values.
 - [bug-w2400-h2401-watches-after-a-pause.md](bug-w2400-h2401-watches-after-a-pause.md): Python got another watch's events, and new watches were cancelled or silently dead.
 - [bug-w185-a-version-repeats.md](bug-w185-a-version-repeats.md): after a restore, a comparison of `version` could hold for another value.
@@ -467,6 +468,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Tests that failed or hid things (K)
 
+- [bug-k4201-a-rogue-that-could-not-mend.md](bug-k4201-a-rogue-that-could-not-mend.md): a simulated rogue kept a false time after it was told to be honest.
 - [bug-k45-two-plants-go-unnoticed.md](bug-k45-two-plants-go-unnoticed.md): two planted bugs needed new scenes.
 - [bug-k2-evictions-lose-versions.md](bug-k2-evictions-lose-versions.md): an eviction now waits until two other members have the old versions.
 - [bug-k5-a-mark-that-is-outgrown.md](bug-k5-a-mark-that-is-outgrown.md): a client asks for the base of the epoch that it missed.

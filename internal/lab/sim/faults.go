@@ -13,11 +13,12 @@ type storm struct {
 	faults []fault // those that this run draws from
 	aimed  [moments]int
 
-	rogue       charter.ID // or 0
-	habits      []rogue.Behaviour
-	discardedAt time.Duration // when an operator last had to help
-	rogueIsLost bool          // it has done what it cannot come back from
-	hurt        []*machine    // whose disks are lost, old or doubled, since every shard last had three full members
+	rogue             charter.ID // or 0
+	habits            []rogue.Behaviour
+	discardedAt       time.Duration // when an operator last had to help
+	rogueIsLost       bool          // it has done what it cannot come back from
+	rogueHasFalseTime bool          // it has fed itself one, which it keeps until it restarts
+	hurt              []*machine    // whose disks are lost, old or doubled, since every shard last had three full members
 }
 
 // A fault befalls a server, or begins there, and lasts for d.

@@ -140,6 +140,11 @@ func (w *world) retireRogue() {
 		m.kill()
 		m.isGone = true
 	} else if m != nil {
+		if w.storm.rogueHasFalseTime { // no process takes back a time that it has believed
+			w.storm.rogueHasFalseTime = false
+			m.kill()
+			w.start(m)
+		}
 		w.order(rogue.Honest)
 	}
 }

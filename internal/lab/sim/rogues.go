@@ -18,6 +18,7 @@ func (w *world) orderRogue(*machine, time.Duration) {
 		b = pick(w, w.storm.habits...)
 	}
 	w.storm.rogueIsLost = w.storm.rogueIsLost || b.Ends == rogue.Proven
+	w.storm.rogueHasFalseTime = w.storm.rogueHasFalseTime || b.Name == "wrong-clock"
 	w.order(b.Name)
 }
 
