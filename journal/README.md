@@ -160,7 +160,8 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [where-the-peak-goes.md](where-the-peak-goes.md): the budget of a call, what makes the tail and the refusals, and eleven things that did not pay.
 - [the-budget-of-a-call.md](the-budget-of-a-call.md): 240 servers with a core each, a call against its limits, and trials that halved it or failed.
 - [the-deciding-goroutine.md](the-deciding-goroutine.md): what the fifth rules cost, by cause, and what runs for over a millisecond.
-- [measuring-afresh.md](measuring-afresh.md): every run behind the page on performance; the peak's tail rises when the device stalls.
+- [the-last-builds-figures.md](the-last-builds-figures.md): every run behind the page on performance, beside 63a61d31 and etcd.
+- [measuring-afresh.md](measuring-afresh.md): earlier runs for that page; the peak's tail rises when the device stalls.
 - [the-peaks-tail.md](the-peaks-tail.md): what a server writes, pacing the index, and a witness that walked too far.
 - [attacks-on-the-servers-speed-work.md](attacks-on-the-servers-speed-work.md): pacing stalled no write, and a starved union stays down with or without the new ticks.
 - [what-rules-4-cost.md](what-rules-4-cost.md): a light load, before and after the fixes since 13fd760d.

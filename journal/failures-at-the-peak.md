@@ -2,7 +2,7 @@
 
 > **Current.**
 
-[The table](../docs/performance.md#failures) gives the figures, and [going-home.md](going-home.md) the mends. No run had a wrong answer.
+[The table](../docs/performance.md#failures) gives later figures, and [going-home.md](going-home.md) the mends. No run had a wrong answer.
 
 ## On 32 cores, in turns with cc6e866f
 

@@ -1,6 +1,6 @@
 # Measuring afresh: the runs behind the page on performance
 
-> **Current.**
+> **Partly superseded** by [the-last-builds-figures.md](the-last-builds-figures.md): the page now gives later runs.
 
 [The page](../docs/performance.md) has the commands. Each comparison had a fresh machine of 32 cores, and its builds ran in turns. Runs are listed in their order.
 *Withheld* is the core-seconds for which the machine waited for its host. No answer was wrong.
