@@ -1,10 +1,34 @@
 # A verdict on each promise
 
-> **Current.** These runs were on real processes, on eight cores of a shared machine, and on the builds from 4ad42a4c to 8298228d. Few were on the last of those.
+> **Current.** The last run played every scenario on 8f8f15d9, with real processes on one machine.
 
 The numbers are those of [the promises](../docs/promises.md). *Held* speaks only of these runs: that page names the open bugs which break a row.
 
-## What was played
+## The last run
+
+`blackbox` played all 237 scenarios once, with seed 1: 3,980,504 calls in 12 minutes. It ran 20 unions at once on 32 cores that had other work too, with their disks in memory.
+Every scenario reached its end, and none was repeated or set aside as starved.
+
+**236 scenarios held, and `pay-overload` broke row 38.** No scenario lost an acknowledged write, gave a stale read, tore a payment, framed an honest server or left a scripted lie unproven.
+
+| Rows | Verdict | Evidence |
+|---|---|---|
+| 38 | **Broken,** by the open bug H3404 | Beside one firm's flood, 1 of 676 payments failed. It was another firm's, and was refused after 2.9 s, with no effect. The row held in the two floods without payments. |
+| The other 78 that the run judges | Held | Rows 3, 6, 37 and 40 were judged in all 237 scenarios, row 1 in 234, row 62 in 226, the books in 66 or more, and leases in 10. Many rows have only one scenario. |
+| 12, 35, 52 and 63, among those | Held, but their bugs stay open | `pay-failover`, `firm-returns` and `gateway-abandons` each held here, and [each has broken before](#earlier-runs). Nothing was mended for them in between. H3242 and K19, of row 52, have their own tests. |
+| 201, 205 | No verdict of their own | The six `archive-` scenarios, which check them, held. |
+| 18, 50 | Not judged | They need [several machines](../docs/promises.md#on-separate-machines), where row 18 is broken and row 12 does not hold. |
+
+It was one seed, and disks in memory say little about slow syncs.
+
+Two small mends came after that build, so this run does not cover them:
+
+- 496ed061 dates an archive that lags by its entries ([W4202](bugs/bug-w4202-a-lagging-archive-looked-current.md)). It has a Go test. No scenario noticed that bug.
+- 7a23d4c9 changes only the simulator ([K4201](bugs/bug-k4201-a-rogue-that-could-not-mend.md)).
+
+## Earlier runs
+
+These were on eight cores of a shared machine, and on the builds from 4ad42a4c to 8298228d. Few were on the last of those.
 
 `blackbox` played 232 of its 237 scenarios in 456 runs, with over six million calls. Nearly all had seed 1, and 173 also had a seed from 2 to 4.
 It left out `firm-returns` and `pay-overload`, which are known to break, and the three `lease-` scenarios with a rogue.
@@ -15,17 +39,17 @@ After the first forty runs the unions' disks were in memory, because the machine
 | Row | Scenario | What was seen | Now |
 |--:|---|---|---|
 | 282 | `lease-*` | A wrong answer, with no need of a fault. Two or three deletes of a range in 40 left a key from before their revision. | Mended by [fences](fences.md). It has held in every run since. |
-| 63 | `mixed-time` | After a pause of 13 s, a third of the payments were refused for 80 s, in two runs of two. | It held once after [the mend of contention](contended-shards-in-turn.md). |
+| 63 | `mixed-time` | After a pause of 13 s, a third of the payments were refused for 80 s, in two runs of two. | It held once after [the mend of contention](contended-shards-in-turn.md), and again in the last run. |
 | 47 | `pay-firms` | A change of councillors pauses writes for 2 s. Payments then queued for 8 s, and 10 of 1,655 were refused. | Likewise. |
-| 63 | `gateway-abandons` | After that mend, payments fell to a quarter. Once the rogue had died, a transaction on every account took 14.2 s, where 10 are allowed. | **Open.** It was one run of five, with eight unions on eight cores. The cause was not traced. |
-| 12 | `pay-failover` | Servers complained that others kept stalling, and stand-ins still had seats after 60 s. | **Undecided.** It broke twice while its cores were full, and held once. CI does not draw it. |
+| 63 | `gateway-abandons` | After that mend, payments fell to a quarter. Once the rogue had died, a transaction on every account took 14.2 s, where 10 are allowed. | **Open.** It was one run of five, with eight unions on eight cores. The cause was not traced. It held in the last run. |
+| 12 | `pay-failover` | Servers complained that others kept stalling, and stand-ins still had seats after 60 s. | **Undecided.** It broke twice while its cores were full, and held once, and again in the last run. CI does not draw it. |
 
 Rows 35, 38 and 52 held here, but have open bugs. So **row 38 counts as broken,** by H3404. Rows 18 and 50 need [several machines](../docs/promises.md#on-separate-machines), and were not judged.
 
 Five early runs were starved, with eight unions on eight cores and the busy disk: `damage`, `pay-graceful`, `pay-failover`, `mixed-firm-dies` and `mixed-time`. They broke only promises of time, and count as void.
 `damage`, `pay-graceful` and `mixed-firm-dies` held with more room. CI now plays 12 unions at once on 32 cores, where it played 20.
 
-## What is newly judged
+## What the earlier runs judged for the first time
 
 | Rows | Scenarios | Verdict |
 |---|---|---|
