@@ -15,7 +15,7 @@ Every scenario reached its end, and none was repeated or set aside as starved.
 |---|---|---|
 | 38 | **Broken,** by the open bug H3404 | Beside one firm's flood, 1 of 676 payments failed. It was another firm's, and was refused after 2.9 s, with no effect. The row held in the two floods without payments. |
 | The other 78 that the run judges | Held | Rows 3, 6, 37 and 40 were judged in all 237 scenarios, row 1 in 234, row 62 in 226, the books in 66 or more, and leases in 10. Many rows have only one scenario. |
-| 12, 35, 52 and 63, among those | Held, but their bugs stay open | `pay-failover`, `firm-returns` and `gateway-abandons` each held here, and [each has broken before](#earlier-runs). Nothing was mended for them in between. H3242 and K19, of row 52, have their own tests. |
+| 12, 35, 52 and 63, among those | Held, but their bugs stay open | `pay-failover`, `firm-returns` and `gateway-abandons` each held here, and [each has broken before](#earlier-runs). One pass does not show that they are mended. H3242 and K19, of row 52, have their own tests. |
 | 201, 205 | No verdict of their own | The six `archive-` scenarios, which check them, held. |
 | 18, 50 | Not judged | They need [several machines](../docs/promises.md#on-separate-machines), where row 18 is broken and row 12 does not hold. |
 
