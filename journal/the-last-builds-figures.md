@@ -3,7 +3,7 @@
 > **Current.**
 
 [The page](../docs/performance.md) had figures of several builds, so it was measured again. It has the commands. Each section below had a fresh 32-core AMD EPYC virtual machine, with no run to warm it up.
-Runs are listed in their order, none was repeated or left out, and no answer was wrong. *Withheld* is the core-seconds for which the machine waited for its host. A failed call counts as the time-out.
+Runs are listed in their order, none was left out, and no answer was wrong. *Withheld* is the core-seconds for which the machine waited for its host. A failed call counts as the time-out.
 
 8483ca3d and 0157e996 have the same product code. 9eec1d2d adds a mend of two lines in the client. Later commits were not measured.
 
@@ -36,7 +36,7 @@ Runs are listed in their order, none was repeated or left out, and no answer was
 - In the two calm turns the peak costs 14% less than at 63a61d31, and its median write is over a third shorter. Its p99 still misses 50 ms.
 - **The peak's first run failed 3.7% of its calls,** though the host withheld only 1%. Its p99 rose from second 26 on, and was the time-out in seconds 44 to 50. The device was not watched, so we only suspect [its stalls](the-peaks-device.md).
 - **The light load waits longer than at 63a61d31,** by 1 ms for a read and 1.7 ms for a write, and costs a third less. The thin load's p99 is 4 to 6 ms longer.
-- **One shard no longer carries 80,000 a second,** as an earlier build did with a p99 of 293 ms (203). 63a61d31 had lost that already, and we have not looked for the commit.
+- **One shard no longer carries 80,000 a second,** as an earlier build did with a p99 of 293 ms (203). The target is 30,000 on even keys, which was not run. 63a61d31 had lost that speed already, and we have not looked for the commit.
 
 ## Gateways and payments: 0157e996 in turns with etcd and 63a61d31
 
@@ -97,7 +97,23 @@ The scripts had 109, 10 and 14 core-seconds withheld, of about 2,850. The return
 | Refusals' p99, ms | 167; 138; 154 |
 | Then 127,000: worse p99, ms | 45; 41; 41 |
 
-No other call failed. **Three firms' return is slower than [it was](measuring-afresh.md#failures-at-127000-calls-a-second),** when failures ended after 4 to 6 s on calm hosts. These runs ended too soon to show when they end now, and the two builds were not run in turns.
+No other call failed. **Three firms' return is slower than [it was](measuring-afresh.md#failures-at-127000-calls-a-second),** when failures ended after 4 to 6 s on calm hosts. The two builds were not run in turns.
+These runs ended too soon to show when the failures end, so that script ran on another machine with `start 25` in place of `start 10`.
+
+| | Runs |
+|---|---|
+| Withheld, of about 1,700 | 153; 135; 31 |
+| A firm dies: the slowest call, ms | 655; 655; 442 |
+| The highest p99 of the next five seconds, ms | 327; 73; 63 |
+| A second dies: the slowest call of the next three seconds, ms | 3,670; 3,670; 2,359 |
+| Failed, of those due in the three seconds before the third death | 79,539; 4,526; 0 |
+| Failed in all | 1,657,237; 1,223,259; 726,739 |
+| Failed in the worst second after the return | 115,908; 124,107; 111,328 |
+| In the tenth | 32,469; 20,079; 18,439 |
+| In the 25th, which was the last | **50,281; 34,833**; 72 |
+| Refusals' p99, ms | 4,850; 4,686; 4,882 |
+
+**With 8 to 9% withheld, the union showed no sign of recovering under this load.** With 2% withheld it had nearly recovered after 20 s. Most failures were refusals for overload. The cause was not traced, and we did not try whether less load ends it.
 
 ## Watches, pages, one shard and idle servers: 8483ca3d
 
