@@ -115,6 +115,14 @@ These runs ended too soon to show when the failures end, so that script ran on a
 
 **With 8 to 9% withheld, the union showed no sign of recovering under this load.** With 2% withheld it had nearly recovered after 20 s. Most failures were refusals for overload. The cause was not traced, and we did not try whether less load ends it.
 
+**63a61d31 does the same.** These are three more turns of that script, with 4c129b5f. The host withheld up to 3% in the first turn, and under 1% in the others.
+
+| | 63a61d31 | 4c129b5f |
+|---|---|---|
+| Failed in all | 883,128; 388,531; 418,627 | 619,397; 455,769; 461,659 |
+| The last second after the return in which any call failed | The 25th, which ended the run; 24th; 14th | 25th; 22nd; 7th |
+| The p99 in the 25th second, ms | The time-out; 1,703; 622 | 1,179; 409; 311 |
+
 ## Watches, pages, one shard and idle servers: 8483ca3d
 
 The host withheld 7, 6 and 1 core-seconds, of about 1,500. The first run of the watchers was the machine's first load.
