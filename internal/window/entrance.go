@@ -61,7 +61,12 @@ func (e *Entrance[Call]) HasRoom(timeout time.Duration) bool {
 
 // Sheds reports whether a call is best refused, if that costs far less than to answer it. In an overload that keeps the queue short.
 // Dearer refusals would take the processor from the calls that are served.
+//
+// Nothing is refused while nothing waits. Only calls that are taken can correct the estimates, and show that an overload is over.
 func (e *Entrance[Call]) Sheds(timeout time.Duration) bool {
+	if e.Len() == 0 {
+		return false
+	}
 	if !e.backlog.IsOverloaded() {
 		return !e.HasRoom(timeout)
 	}

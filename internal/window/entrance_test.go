@@ -119,3 +119,15 @@ func TestAnEntranceHasRoomForAStandingQueueThatIsServedInTime(t *testing.T) {
 		t.Error("a call has room that would run out of time")
 	}
 }
+
+// An overload leaves the latency high, and only answers lower it.
+func TestAnEntranceOpensAgainThoughTheLatencyIsStale(t *testing.T) {
+	var c busyClient
+	c.offer(time.Second, clientCapacity/2, noPool)
+	c.offer(5*time.Second, 3*clientCapacity, noPool)
+	c.entrance.Latency = time.Minute
+	c.offer(2*time.Second, clientCapacity/2, noPool)
+	if after := c.offer(time.Second, clientCapacity/2, noPool); after.refused > 0 {
+		t.Errorf("two seconds after the overload: %+v", after)
+	}
+}
