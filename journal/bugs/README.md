@@ -123,6 +123,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Wrong answers (W)
 
+- [bug-get-misses-an-earlier-put.md](bug-get-misses-an-earlier-put.md): a get passed over a write that already had its revision.
 - [bug-w4202-a-lagging-archive-looked-current.md](bug-w4202-a-lagging-archive-looked-current.md): an archive that lagged was dated as current.
 - [bug-w33-a-mistaken-recover.md](bug-w33-a-mistaken-recover.md): after a mistaken `recover`, a client cut off with the old members read stale values.
 - [bug-w2400-h2401-watches-after-a-pause.md](bug-w2400-h2401-watches-after-a-pause.md): Python got another watch's events, and new watches were cancelled or silently dead.

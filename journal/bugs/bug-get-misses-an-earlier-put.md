@@ -1,0 +1,39 @@
+# get-misses-an-earlier-put: a get passed over a write that already had its revision
+
+> **Current.** Fixed. Two limits remain, which are given at the end.
+
+**Who found it.** An independent, model-run test on real processes, with the script `get-misses-an-earlier-put`.
+
+**How it showed.** A put of `a` is under way. A snapshot sees the new `a` and the old `b`. A put of `b` is answered, and after that a get returns the old `a`. No serial order fits those four answers.
+It took no fault, only two shards whose syncs differ: between 1 round in 2,121 and 3 in 909, and 151 rounds of 198 with syncs of 60 ms.
+
+**Cause.** A member that had run a write, but not synced it, stepped back and answered with the record before. The model of time had the member decline, so it could not find this.
+
+**Fix.** A leader passes over no write that it had run when the read came. It holds the read until that write is synced, and declines after 30 ms. A follower that is asked again waits likewise.
+So a write that a get misses was dated after the get began, above every revision that had been answered. No frame or proof changes.
+
+**Options.** `model/time/direct.go` now has syncs that take time, and members that answer separately. These are the storms, of 400, in which a get missed an earlier write.
+
+| Way | Honest | With rogues |
+|---|--:|--:|
+| As it was | 56 | 132 |
+| Only followers wait | 3 | 27 |
+| **The leader waits** | **0** | 88 |
+| Each get is a snapshot at a fresh revision | 0 | 0 |
+
+**Cost.** `bench --shifting` with four servers and 64 shards, on four cores of a busy machine, three runs in turns. Each cell has the reads' median and then their p99, in ms.
+
+| Calls a second | Before | The leader waits | Every get a dated entry |
+|---|---|---|---|
+| 10,000 | 4–6; 21–33 | 3–6; 18–26 | 11–13; 31–44 |
+| The same, with 15 ms between firms | 25–27; 51–62 | 24–26; 57–72 | 46–49; 64–69 |
+| 30,000 | 17; 54–127 | 17–18; 42–207 | 25–27; 47–126 |
+| 5,000, and 10,000 on one key | 6–8; 21–31 | 7; 35–48 | |
+
+So the cost is the tail on hot keys. Over 99% of gets stay direct, where declining at once left 92–93%. The peak load was not measured.
+A client can fill a server's 4,096 places for reads that wait. Others' reads that would wait then take the ordered path.
+
+**Test.** `TestAGetPassesOverNoWriteThatItsLeaderHasDated`, and `direct_test.go` in the model.
+
+**What remains.** A rogue leader can still land a write below an answered revision, and a get's header can be old. Snapshots end both in the model.
+But they need a synced promise from all three members, and gets would stop without the councillors. The last column is a floor on their cost. A fresh header with no such promise was false in 16 honest storms.
