@@ -276,6 +276,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 ## Hangs and other broken promises (H)
 
 - [bug-gateway-refuses-all-after-an-overload.md](bug-gateway-refuses-all-after-an-overload.md): an estimate that only answers lower kept an idle gateway shut.
+- [bug-split-watermark-stops-shards.md](bug-split-watermark-stops-shards.md): a leader gave a watermark to one follower only, and the two could never close.
 - [bug-h4200-a-false-alarm-after-a-gap.md](bug-h4200-a-false-alarm-after-a-gap.md): a late direct read made a gateway refuse a healthy shard for good.
 - [bug-t60-a-key-outlives-its-lease.md](bug-t60-a-key-outlives-its-lease.md): after a restore, a key could outlive its lease and hold a lock for ever.
 - [bug-h3790-a-backup-warns-of-sleeping-shards.md](bug-h3790-a-backup-warns-of-sleeping-shards.md): open; the backup of an idle server warns of shards that lack nothing.
