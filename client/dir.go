@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -58,7 +57,7 @@ func (d *dir) read(name string, take func([]byte) error) error {
 	if err == nil {
 		err = take(file)
 	}
-	if err == nil || errors.Is(err, fs.ErrNotExist) {
+	if err == nil || durable.IsAbsent(path) {
 		return nil
 	}
 	return fmt.Errorf("%s: %w: check the directory and the charter, or delete that file to go on without it", path, err)

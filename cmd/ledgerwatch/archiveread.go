@@ -73,7 +73,7 @@ func archiveHistoryCommand() *cobra.Command {
 --out saves them in a file that ledgerwatch-verify checks. It shows no other record, and has
 digests in place of values. Beyond 4,096 versions it goes on in FILE.2, FILE.3 and so on.
 
-The exit status is 3 if the archives have no version of the key.`,
+The exit status is 3 if the archives have no version of the key, and 1 if damage may hide one.`,
 		Example: `  ledgerwatch archive history acme/trade-17 /archive/* --charter union.json --out trade-17.history
   ledgerwatch-verify --charter union.json trade-17.history --value our-copy.json`,
 	}
@@ -100,9 +100,12 @@ The exit status is 3 if the archives have no version of the key.`,
 			shown.GivenUp = append(shown.GivenUp, showArchived(c, v))
 		}
 		if len(shown.Versions)+len(shown.GivenUp) == 0 {
+			if len(shown.Findings) > 0 {
+				return fmt.Errorf("cannot tell whether these archives have a version of %q, since not all of them can be read\n%s", key, describeFindings(shown.Findings))
+			}
 			home := c.Home(shown.Shard)
-			return gateway.Absent.Because("these archives have no version of %q. Its shard, %d, is at home on %s, %s and %s\n%s",
-				key, shown.Shard, c.Called(home[0]), c.Called(home[1]), c.Called(home[2]), describeFindings(shown.Findings))
+			return gateway.Absent.Because("these archives have no version of %q. Its shard, %d, is at home on %s, %s and %s",
+				key, shown.Shard, c.Called(home[0]), c.Called(home[1]), c.Called(home[2]))
 		}
 		var b strings.Builder
 		fmt.Fprintf(&b, "The archives have %d versions of %q. Each time is by its writer's own clock.\n", len(shown.Versions), key)

@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/drafting"
+	"quayside.example/ledgerwatch/internal/durable"
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/internal/textfile"
 )
@@ -112,7 +112,7 @@ func recordSigning(keyPath string, next *charter.Charter, insteadOf string) erro
 	defer turn.Close()
 	path := keyPath + ".signed"
 	record, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !durable.IsAbsent(path) {
 		return fmt.Errorf("cannot read the record of what you have signed: %w", err)
 	}
 	union, remedy := next.Union().String(), ""

@@ -96,6 +96,13 @@ func MkdirAll(path string, perm fs.FileMode) error {
 	return SyncDir(above)
 }
 
+// IsAbsent reports whether nothing has some name. It is false for what is there but cannot be read, such as a link to a device
+// that is not mounted, which a read reports as [fs.ErrNotExist] too. To take that for nothing is to start afresh, and write over it.
+func IsAbsent(path string) bool {
+	_, err := os.Lstat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 // SyncDir syncs the names in a folder. Windows has no way to ask for that, so there it does nothing.
 func SyncDir(path string) error {
 	if runtime.GOOS == "windows" {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/durable"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -76,7 +77,7 @@ func Find(c *charter.Charter, dirs ...string) (*Archives, error) {
 	var isOfUnion bool
 	for _, one := range a.each {
 		var is bool
-		c, is = one.amend(c)
+		c, is = a.amend(c, one)
 		isOfUnion = isOfUnion || is
 	}
 	if !isOfUnion {
@@ -86,17 +87,30 @@ func Find(c *charter.Charter, dirs ...string) (*Archives, error) {
 	return a, nil
 }
 
+// findIn passes over only what it can see to be no archive. A folder that it cannot list may have the newest writes.
 func findIn(dir string) (found []*archive, err error) {
 	volumes, err := listVolumes(dir)
 	if err != nil {
-		return nil, fmt.Errorf("cannot read the archive: %w", err)
+		return nil, cannotList(err)
 	} else if len(volumes) > 0 {
 		return []*archive{{dir: dir, volumes: volumes}}, nil
 	}
-	entries, _ := os.ReadDir(dir)
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, cannotList(err)
+	}
 	for _, e := range entries {
-		if volumes, _ := listVolumes(filepath.Join(dir, e.Name())); len(volumes) > 0 {
-			found = append(found, &archive{dir: filepath.Join(dir, e.Name()), volumes: volumes})
+		path := filepath.Join(dir, e.Name())
+		info, err := os.Stat(path)
+		if err != nil {
+			return nil, cannotList(err)
+		} else if !info.IsDir() || e.Name() == "lost+found" { // which only root may list
+			continue
+		}
+		if volumes, err = listVolumes(path); err != nil {
+			return nil, cannotList(err)
+		} else if len(volumes) > 0 {
+			found = append(found, &archive{dir: path, volumes: volumes})
 		}
 	}
 	if len(found) == 0 {
@@ -105,11 +119,18 @@ func findIn(dir string) (found []*archive, err error) {
 	return found, nil
 }
 
+func cannotList(why error) error {
+	return fmt.Errorf("cannot read the archive: %w; mend that, or move it away to go on without it", why)
+}
+
 // amend returns a charter with the amendments of the newest volume that can be read, and whether that is of its union. They have signatures of their own.
-func (one *archive) amend(c *charter.Charter) (_ *charter.Charter, isOfUnion bool) {
+func (a *Archives) amend(c *charter.Charter, one *archive) (_ *charter.Charter, isOfUnion bool) {
 	for _, v := range slices.Backward(one.volumes) {
 		h, err := readHead(v.file(0), nil)
 		if err != nil {
+			if !durable.IsAbsent(v.file(0)) { // a full disk leaves empty volumes
+				a.noteFile(&file{path: v.file(0), archive: one}, err)
+			}
 			isOfUnion = true // as far as anyone can tell
 			continue
 		}

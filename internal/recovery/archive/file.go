@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
 	"time"
@@ -195,7 +196,9 @@ func open(path string) (*openFile, error) {
 		return nil, err
 	}
 	var b [preamble]byte
-	if _, err := f.ReadAt(b[:], 0); err != nil || string(b[:len(magic)]) != magic {
+	if _, err := f.ReadAt(b[:], 0); err != nil && !errors.Is(err, io.EOF) {
+		return nil, errors.Join(err, f.Close())
+	} else if err != nil || string(b[:len(magic)]) != magic {
 		return nil, errors.Join(errors.New("it is no archive file of this program's format"), f.Close())
 	}
 	return &openFile{f, size, int64(binary.BigEndian.Uint32(b[len(magic):])), int64(binary.BigEndian.Uint32(b[len(magic)+4:]))}, nil

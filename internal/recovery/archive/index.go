@@ -33,12 +33,15 @@ func appendFingerprint(b []byte, recordKey wire.Hash) []byte {
 
 func (v volume) indexPath() string { return filepath.Join(v.path, indexName) }
 
-// buildIndex leaves out the files that cannot be read.
+// buildIndex leaves out the files that cannot be read, and then returns an error too.
 func (v volume) buildIndex() ([]byte, error) {
 	var rows [buckets][]byte
 	places, err := v.places()
 	for _, place := range places {
-		keys, _ := readKeys(v.file(place))
+		keys, unread := readKeys(v.file(place))
+		if unread != nil {
+			keys, err = nil, unread
+		}
 		for key := range slices.Chunk(keys[:len(keys)-len(keys)%fingerprintSize], fingerprintSize) {
 			rows[key[0]] = binary.BigEndian.AppendUint16(append(rows[key[0]], key...), uint16(place))
 		}
@@ -54,12 +57,12 @@ func (v volume) buildIndex() ([]byte, error) {
 	return slices.Concat(append([][]byte{index}, rows[:]...)...), err
 }
 
+// writeIndex writes none unless it can read every file. One that left a file out would hide that file's versions for good.
 func (v volume) writeIndex() error {
-	index, err := v.buildIndex()
-	if err != nil {
-		return err
+	if index, unread := v.buildIndex(); unread == nil {
+		return durable.WriteFile(v.indexPath(), index, 0o600)
 	}
-	return durable.WriteFile(v.indexPath(), index, 0o600)
+	return nil
 }
 
 // find returns the places of the files that may have a key. With no sound index it reads them all, and names those that it cannot read too.

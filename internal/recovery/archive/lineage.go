@@ -90,13 +90,17 @@ func (a *Archives) firstAfter(one *archive, r *charter.Recovery) *stored {
 	const mostSearched = int(24 * time.Hour / fileEvery)
 	founded, searched := a.Charter().At(r.Era).Founding().Version(), 0
 	for _, v := range one.volumes[a.firstVolumeWith(one, r.Era):] {
-		places, _ := v.places()
+		places, err := v.places()
+		if err != nil {
+			a.note(one, Damaged, "%v", err)
+		}
 		for _, place := range places {
 			f := &file{path: v.file(place), archive: one}
 			h, err := readHead(f.path, a.Charter())
 			if searched++; searched > mostSearched {
 				return nil
 			} else if err != nil {
+				a.noteFile(f, err)
 				continue
 			}
 			for _, k := range h.storedIn(f) {

@@ -14,7 +14,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -202,7 +201,7 @@ func Describe(dataDir, to string) (*Manifest, error) {
 // create makes a directory with a manifest, both of which fill completes.
 func create(to string, fill func(dir string, m *Manifest) error) (*Manifest, error) {
 	to = filepath.Clean(to)
-	if _, err := os.Lstat(to); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Lstat(to); err == nil {
 		return nil, fmt.Errorf("%s is there already: name a new directory for the copy", to)
 	}
 	partial, err := os.MkdirTemp(filepath.Dir(to), filepath.Base(to)+".partial-")

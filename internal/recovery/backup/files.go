@@ -157,7 +157,5 @@ func BeginUse(dir string) error {
 	return markUsed(dir)
 }
 
-func exists(dir, name string) bool {
-	_, err := fs.Stat(os.DirFS(dir), name)
-	return err == nil
-}
+// exists is true of a file that cannot be read, so that whoever goes on to read it says why.
+func exists(dir, name string) bool { return !durable.IsAbsent(filepath.Join(dir, name)) }

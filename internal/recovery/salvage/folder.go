@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -69,7 +68,7 @@ func (d Dir) Pending() ([]string, error) {
 
 func (d Dir) names() (names []string, err error) {
 	files, err := os.ReadDir(string(d))
-	if errors.Is(err, fs.ErrNotExist) {
+	if err != nil && durable.IsAbsent(string(d)) {
 		return nil, nil
 	}
 	for _, f := range files {
