@@ -98,14 +98,13 @@ func (r *rpc) gather(q *pb.RangeRequest) (*pb.RangeResponse, *Problem) {
 	}
 	stopsAtLimit := isInOrder && q.Limit > 0 && !q.CountOnly && !hasFilter(q)
 	response := new(pb.RangeResponse)
-	held, reserved, spare := 0, 0, 0
+	held, spare, room := 0, 0, r.Account().Claim()
+	defer room.Release()
 	if leases := reference.Prefix([]byte(charter.LeasesPrefix)); wanted.Span.From < leases.To && leases.From < wanted.Span.To {
 		spare = 1 // a page's "more" may be only hidden records, so it takes a record over the limit to tell
 	}
-	defer func() { r.Release(max(0, reserved-held)) }() // a Txn gathers many
 	for hasEnded := false; !hasEnded; {
-		more := max(0, held+roomFor(wanted)-reserved)
-		if reserved += more; !r.Reserve(more) {
+		if !room.Resize(held + roomFor(wanted)) {
 			return nil, front.ErrCrowded
 		}
 		if stopsAtLimit {
@@ -130,6 +129,8 @@ func (r *rpc) gather(q *pb.RangeRequest) (*pb.RangeResponse, *Problem) {
 	for i := 0; q.KeysOnly && i < len(response.Kvs); i++ {
 		response.Kvs[i].Value = nil
 	}
+	room.Trim(held) // a Txn gathers many
+	r.Keep(&room)
 	return response, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/share"
 )
 
 // Routes returns the router's patterns.
@@ -44,3 +45,6 @@ func (g *Gateway) RoutesWithNoPower() []string {
 		return isListed
 	})
 }
+
+// Usage returns how the callers' memory stands.
+func (g *Gateway) Usage() share.Usage { return g.doors.Usage() }

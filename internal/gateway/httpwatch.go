@@ -73,10 +73,11 @@ func (g *Gateway) serveWatch(w http.ResponseWriter, r *http.Request) *Problem {
 			extra += spellingCost(b.Changes[i].Key) + spellingCost(b.Changes[i].Value)
 			line.Changes[i] = SpellRecord(g.charter(), &b.Changes[i].Record, false)
 		}
-		if extra > 0 && !front.Account(w).Take(extra) {
+		release, hasRoom := front.Account(w).Hold(extra)
+		if !hasRoom {
 			return feed.ErrCrowded
 		}
-		defer front.Account(w).Give(extra)
+		defer release()
 		told = time.Now()
 		return front.SendLine(w, line)
 	})

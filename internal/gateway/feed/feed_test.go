@@ -125,15 +125,13 @@ type caller struct {
 	ended   chan error
 }
 
-func (c *caller) Take(bytes int) bool {
-	if c.held.Add(int64(bytes)) <= 64<<20 {
-		return true
+func (c *caller) Hold(bytes int) (release func(), hasRoom bool) {
+	release = func() { c.held.Add(-int64(bytes)) }
+	if hasRoom = c.held.Add(int64(bytes)) <= 64<<20; !hasRoom {
+		release()
 	}
-	c.Give(bytes)
-	return false
+	return release, hasRoom
 }
-
-func (c *caller) Give(bytes int) { c.held.Add(-int64(bytes)) }
 
 func describe(changes []client.Change) (list []string) {
 	for _, c := range changes {

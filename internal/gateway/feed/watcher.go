@@ -20,8 +20,7 @@ var errEmpty = fmt.Errorf("%w: the range of keys is empty", client.ErrInvalid)
 
 // An Account is a caller's share of the gateway's memory.
 type Account interface {
-	Take(bytes int) bool
-	Give(bytes int)
+	Hold(bytes int) (release func(), hasRoom bool)
 }
 
 // A watcher is one caller's place in a feed.
@@ -42,10 +41,12 @@ func (h *Hub) Watch(ctx context.Context, f client.Feed, account Account, patienc
 	defer context.AfterFunc(h.ctx, func() { cancel(ErrClosed) })()
 	if f.From >= f.To {
 		return errEmpty
-	} else if !account.Take(watcherBytes) {
+	}
+	release, hasRoom := account.Hold(watcherBytes)
+	if !hasRoom {
 		return ErrCrowded
 	}
-	defer account.Give(watcherBytes)
+	defer release()
 	w, err := h.begin(ctx, f, patience)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -74,10 +75,11 @@ func (h *Hub) begin(ctx context.Context, f client.Feed, patience time.Duration) 
 
 func give(b *client.Batch, account Account, deliver func(client.Batch) error) error {
 	if size := sizeOf(b.Changes); size > 0 {
-		if !account.Take(size) {
+		release, hasRoom := account.Hold(size)
+		if !hasRoom {
 			return ErrCrowded
 		}
-		defer account.Give(size)
+		defer release()
 	}
 	for _, piece := range pieces(b) {
 		if err := deliver(piece); err != nil {

@@ -28,7 +28,7 @@ type exchange struct {
 	body    io.Reader
 	conn    net.Conn
 	account *share.Conn
-	held    int
+	held    share.Claim
 	crowded *Problem // is sent in place of an answer for which there is no room
 
 	length, read, readRoom int // of the body: as it is announced or -1, what has come, and what is held for it
@@ -51,6 +51,7 @@ func metered(next http.Handler) http.Handler {
 
 		conn := r.Context().Value(connKey{}).(net.Conn)
 		e := &exchange{ResponseWriter: w, body: r.Body, conn: conn, account: accountOf(conn), crowded: ErrCrowded, length: int(r.ContentLength)}
+		e.held = e.account.Claim()
 		e.account.Begin()
 		defer e.end()
 		if e.hold(share.CallBytes) {
@@ -67,16 +68,10 @@ func Hold(w http.ResponseWriter, bytes int) bool { return w.(*exchange).hold(byt
 // IfCrowded sets what a caller is told who has no room for the answer. A request that has had its effect must not be called refused.
 func IfCrowded(w http.ResponseWriter, p *Problem) { w.(*exchange).crowded = p }
 
-func (e *exchange) hold(bytes int) bool {
-	if !e.account.TakeInTurn(bytes) {
-		return false
-	}
-	e.held += bytes
-	return true
-}
+func (e *exchange) hold(bytes int) bool { return e.held.GrowInTurn(bytes) }
 
 func (e *exchange) end() {
-	e.account.Give(e.held)
+	e.held.Release()
 	e.account.End()
 }
 
@@ -126,7 +121,7 @@ func send(w http.ResponseWriter, code int, contentType string, body []byte) {
 	switch e, isMetered := w.(*exchange); {
 	case !isMetered:
 		write()
-	case len(body) > max(smallReply, e.held) && !e.hold(len(body)-e.held): // the body takes the place of what it was made from
+	case len(body) > smallReply && !e.hold(len(body)-e.held.Bytes()): // the body takes the place of what it was made from
 		SendProblem(e, e.crowded)
 	default:
 		e.awaitCaller(func() {

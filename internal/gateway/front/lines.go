@@ -21,10 +21,11 @@ func SendLine(w http.ResponseWriter, value any) error {
 	}
 	e := w.(*exchange)
 	if len(line) > smallReply {
-		if !e.account.Take(len(line)) {
+		release, hasRoom := e.account.Hold(len(line))
+		if !hasRoom {
 			return ErrCrowded
 		}
-		defer e.account.Give(len(line))
+		defer release()
 	}
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	w.Header().Set("X-Accel-Buffering", "no") // or nginx would gather the lines

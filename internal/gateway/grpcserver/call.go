@@ -35,13 +35,14 @@ type Call struct {
 	metadata []hpack.HeaderField
 	trailer  []hpack.HeaderField
 
+	reserved share.Claim // until its handler has ended it
+	held     share.Claim // for its unfinished request or unsent reply, until its stream is closed
+
 	// The connection's lock guards these.
 	handled  bool  // the handler has the request
 	heardOut bool  // the caller has sent all that it will
 	replied  bool  // the headers before its replies are written
 	window   int64 // bytes of the reply that the caller has room for
-	held     int   // bytes of its unfinished request or unsent reply
-	reserved int   // and those that it counts for until it ends
 	reply    proto.Message
 	page     *Page // in place of a reply
 	err      error
@@ -86,33 +87,10 @@ func (c *Call) SetTrailer(name, value string) {
 
 // Reserve counts bytes that the handler keeps until the call ends, and reports whether the
 // caller has room for them. Those of the request, as inflated, are counted already.
-func (c *Call) Reserve(bytes int) bool {
-	conn := c.conn
-	conn.mu.Lock()
-	defer conn.mu.Unlock()
-	return c.reserve(bytes)
-}
+func (c *Call) Reserve(bytes int) bool { return c.reserved.Grow(bytes) }
 
-// Release gives back bytes that the handler has reserved, and does not keep after all.
-func (c *Call) Release(bytes int) {
-	c.conn.mu.Lock()
-	defer c.conn.mu.Unlock()
-	c.reserved -= bytes
-	c.conn.account.Give(bytes)
-}
-
-func (c *Call) reserve(bytes int) bool {
-	if bytes > 0 && !c.conn.account.Take(bytes) {
-		return false
-	}
-	c.reserved += bytes
-	return true
-}
-
-func (c *Call) release() {
-	c.conn.account.Give(c.reserved)
-	c.reserved = 0
-}
+// Keep takes over a claim of the call's caller, until the call ends.
+func (c *Call) Keep(claim *share.Claim) { c.reserved.Absorb(claim) }
 
 // carriedOut returns the error for a call that has had its effect, and so must not be repeated.
 func (c *Call) carriedOut(but string) error { return c.inDoubt("the call was carried out, but " + but) }
@@ -155,11 +133,7 @@ func (c *Call) End(reply proto.Message, err error) {
 			}
 		}
 	}
-	if c.stream != nil { // whose reader may still be reserving
-		conn.mu.Lock()
-		defer conn.mu.Unlock()
-	}
-	c.release()
+	c.reserved.Release()
 	conn.account.End()
 	conn.endingsMu.Lock()
 	defer conn.endingsMu.Unlock()
@@ -179,7 +153,7 @@ type ending struct {
 func (c *Call) keepLarge(reply proto.Message, size int) bool {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
-	if c.Gone() || !c.conn.hold(c, size) {
+	if c.Gone() || !c.held.Resize(size) {
 		return false
 	}
 	var encoded []byte

@@ -136,25 +136,15 @@ func (c *conn) hangUp(why error) {
 func (c *conn) forget(call *Call) {
 	delete(c.open, call.id)
 	call.gone.Store(true)
-	c.hold(call, 0)
+	call.held.Release()
 	if !call.handled {
-		call.release()
+		call.reserved.Release()
 	}
 	if call.stream != nil {
+		call.stream.received.Release()
 		call.stream.cancel()
 	}
 	call.reply, call.unsent = nil, nil
-}
-
-// hold sets the bytes that a call counts for, and reports whether they fit.
-func (c *conn) hold(call *Call, bytes int) bool {
-	if bytes < call.held {
-		c.account.Give(call.held - bytes)
-	} else if bytes > call.held && !c.account.Take(bytes-call.held) {
-		return false
-	}
-	call.held = bytes
-	return true
 }
 
 // takeInHand counts a call that a handler is about to get.

@@ -215,6 +215,7 @@ func (c *conn) begin(id uint32, h *heading) {
 	call := &Call{
 		Authority: h.authority, Agent: h.agent, metadata: h.metadata, gzip: h.encoding == "gzip",
 		conn: c, id: id, handle: c.Methods[h.path], window: c.firstWindow, heardOut: h.endsStream,
+		reserved: c.account.Claim(), held: c.account.Claim(),
 	}
 	c.open[id] = call
 	timeout, hasTimeout := parseTimeout(h.timeout)
@@ -222,7 +223,7 @@ func (c *conn) begin(id uint32, h *heading) {
 		call.Deadline = time.Now().Add(timeout)
 	}
 	switch {
-	case !call.reserve(share.CallBytes):
+	case !call.Reserve(share.CallBytes):
 		c.fail(call, errCrowded)
 	case h.method != "POST" || !strings.HasPrefix(h.contentType, contentType):
 		c.takeInHand(call)
@@ -282,10 +283,10 @@ func (c *conn) data(call *Call, f *http2.DataFrame) (whole *Call, err error) {
 		c.fail(call, errNotOne)
 	case call.heardOut:
 		call.Request = body
-		c.hold(call, 0)
+		call.held.Release()
 		c.takeInHand(call)
 		return call, nil
-	case !c.hold(call, len(body)):
+	case !call.held.Resize(len(body)):
 		c.fail(call, errCrowded)
 	}
 	return nil, nil

@@ -24,12 +24,13 @@ type Stream struct {
 	framed  chan struct{} // the writer is done with a reply
 	sending sync.Mutex    // one reply is unsent at a time
 
-	unread []byte // the connection's lock guards it
+	unread   []byte      // the connection's lock guards it
+	received share.Claim // for those bytes, which may go on coming after the handler has returned
 }
 
 // openStream starts a call's handler before any request has come.
 func (c *conn) openStream(call *Call, serve func(context.Context, *Stream) error) {
-	s := &Stream{call: call, arrived: make(chan struct{}, 1), framed: make(chan struct{}, 1)}
+	s := &Stream{call: call, received: c.account.Claim(), arrived: make(chan struct{}, 1), framed: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	call.stream = s
 	c.takeInHand(call)
@@ -76,7 +77,7 @@ func (s *Stream) HasWaiting(isOfKind func(encoded []byte) bool) bool {
 
 // takeIn keeps part of the requests for Receive, if the caller has room for it.
 func (s *Stream) takeIn(part []byte) {
-	if !s.call.reserve(len(part)) {
+	if !s.received.Grow(len(part)) {
 		s.call.conn.fail(s.call, errCrowded)
 		return
 	}
@@ -129,8 +130,7 @@ func (s *Stream) next() (message []byte, err error) {
 	if message, s.unread = s.unread[:size], s.unread[size:]; len(s.unread) < size {
 		s.unread = append([]byte(nil), s.unread...) // or a few bytes would keep a large array
 	}
-	call.reserved -= size
-	c.account.Give(size)
+	s.received.Trim(len(s.unread))
 	_ = c.to.WriteWindowUpdate(call.id, uint32(size))
 	signal(c.wake)
 	return message, nil
@@ -173,7 +173,7 @@ func (s *Stream) queue(message []byte) error {
 	defer c.mu.Unlock()
 	if call.Gone() {
 		return context.Canceled
-	} else if !c.hold(call, len(message)) {
+	} else if !call.held.Resize(len(message)) {
 		return errCrowded
 	}
 	c.beginReplies(call)

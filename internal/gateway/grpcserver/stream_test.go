@@ -126,8 +126,8 @@ func TestAStreamKeepsNoFrozenCallersMemory(t *testing.T) {
 	must(c.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/t/Echoes"))
 	go invoke(t.Context(), c, "Hold", nil)
 	(<-f.held).End(wrapperspb.Bytes(random(large)), nil)
-	other := pool.Admit(near)
-	for deadline := time.Now().Add(patience); !other.Take(large * 5 / 4); time.Sleep(20 * time.Millisecond) {
+	other := pool.Admit(near).Claim()
+	for deadline := time.Now().Add(patience); !other.Grow(large * 5 / 4); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("another caller gets no room")
 		}

@@ -151,7 +151,7 @@ func (c *conn) send(call *Call) (done bool) {
 	switch {
 	case call.Gone():
 	case call.stream != nil:
-		c.hold(call, 0)
+		call.held.Release()
 		call.unsent = nil
 		signal(call.stream.framed)
 	case call.page != nil:

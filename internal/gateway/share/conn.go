@@ -19,9 +19,10 @@ type Conn struct {
 	active atomic.Int64 // when a call last ended, or the connection began to hold bytes
 	calls  atomic.Int64 // that have ever begun
 
-	mu     sync.Mutex
-	caller *caller // changes under the pool's lock too
-	closed bool
+	mu          sync.Mutex
+	caller      *caller // changes under the pool's lock too
+	closed      bool
+	settlements int // how often it has given back all that its claims held
 
 	name string // set before the first call
 }
@@ -32,7 +33,7 @@ func (c *Conn) SetName(name string) { c.name = name }
 // Name returns that name, or "" if there is none.
 func (c *Conn) Name() string { return c.name }
 
-// Identify joins the connection with all others of a name. It comes before the first Take.
+// Identify joins the connection with all others of a name. It comes before the first claim.
 func (c *Conn) Identify(name string) {
 	p := c.pool
 	p.mu.Lock()
@@ -48,47 +49,6 @@ func (c *Conn) Identify(name string) {
 	c.caller = p.callers[name]
 	c.caller.conns++
 	p.conns[c] = struct{}{}
-}
-
-// Take claims bytes, and reports whether there was room. If so, Give must follow.
-func (c *Conn) Take(bytes int) bool {
-	hasRoom := c.takeOrEvict(bytes)
-	if !hasRoom {
-		c.pool.refused.Add(1)
-	}
-	return hasRoom
-}
-
-func (c *Conn) takeOrEvict(bytes int) bool {
-	for !c.take(int64(bytes)) {
-		stalled := c.pool.removeStalled(c)
-		if stalled == nil {
-			return false
-		}
-		c.pool.evict(stalled)
-	}
-	return true
-}
-
-func (c *Conn) take(bytes int64) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.held.Load() == 0 {
-		c.touch()
-	}
-	c.add(bytes)
-	if c.held.Load() > assured && c.caller.held.Load() > c.pool.freeFor(c) {
-		c.add(-bytes)
-		return false
-	}
-	return true
-}
-
-// Give returns bytes, unless closing the connection has done so.
-func (c *Conn) Give(bytes int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.add(-min(int64(bytes), c.held.Load()))
 }
 
 func (c *Conn) add(bytes int64) {
@@ -139,6 +99,7 @@ func (c *Conn) hasStalled(now time.Duration) bool {
 func (c *Conn) settle() {
 	if c.closed && c.inHand.Load() == 0 {
 		c.add(-c.held.Load())
+		c.settlements++
 	}
 }
 

@@ -19,7 +19,7 @@ func TestBusyNamelessConnectionsLeaveRoomForALargeCall(t *testing.T) {
 			c.Begin()
 			fill(c)
 		}
-		if time.Sleep(3 * time.Second); !admit(p, "").Take(mib) {
+		if time.Sleep(3 * time.Second); !take(admit(p, ""), mib) {
 			t.Error("another program's value has no room")
 		}
 	})

@@ -33,10 +33,12 @@ func admit(p *share.Pool, name string) *share.Conn {
 
 func isClosed(c *share.Conn) bool { return c.Conn.(*socket).closed }
 
+func take(c *share.Conn, bytes int) bool { return new(c.Claim()).Grow(bytes) }
+
 // fill takes all that a connection can get, in ever smaller pieces.
 func fill(c *share.Conn) (held int) {
 	for piece := mib; piece > 0; piece /= 2 {
-		for c.Take(piece) {
+		for take(c, piece) {
 			held += piece
 		}
 	}
@@ -79,11 +81,11 @@ func TestNamelessConnectionsCannotKeepOthersOut(t *testing.T) {
 			fill(admit(p, ""))
 		}
 		other := admit(p, "")
-		if !other.Take(share.CallBytes+1024) || other.Take(mib) {
+		if !take(other, share.CallBytes+1024) || take(other, mib) {
 			t.Fatal("in a full pool a small call must have room, and a large one none")
 		}
 		time.Sleep(3 * time.Second)
-		if !other.Take(mib) || isClosed(working) {
+		if !take(other, mib) || isClosed(working) {
 			t.Error("the connections that stalled must make room, and no other")
 		}
 	})
@@ -94,11 +96,12 @@ func TestHangingUpFreesNothingUntilTheCallsEnd(t *testing.T) {
 		p := share.NewPool(8, 8*mib)
 		c := admit(p, "")
 		c.Begin()
-		held := fill(c)
+		claim := c.Claim()
+		claim.Grow(4 * mib)
 		c.Close()
 		during := p.Usage().FreeBytes
 		c.End()
-		c.Give(held)
+		claim.Release()
 		if after := p.Usage(); during != 4*mib || after.FreeBytes != 8*mib || after.Connections != 0 {
 			t.Errorf("%d bytes were free during the call, and then: %+v", during, after)
 		}
@@ -142,15 +145,15 @@ func TestALargeCallGetsItsTurnAmongBusyNamelessConnections(t *testing.T) {
 			c.Begin()
 			flood.Go(func() {
 				for time.Now().Before(end) {
-					hasRoom := c.TakeInTurn(mib)
-					if time.Sleep(200 * time.Millisecond); hasRoom {
-						c.Give(mib)
-					}
+					claim := c.Claim()
+					claim.GrowInTurn(mib)
+					time.Sleep(200 * time.Millisecond)
+					claim.Release()
 				}
 			})
 		}
-		for other := admit(p, ""); time.Now().Before(end); other.Give(mib) {
-			if time.Sleep(333 * time.Millisecond); !other.TakeInTurn(mib) {
+		for other := new(admit(p, "").Claim()); time.Now().Before(end); other.Release() {
+			if time.Sleep(333 * time.Millisecond); !other.GrowInTurn(mib) {
 				t.Fatal("another program's value has no room")
 			}
 		}

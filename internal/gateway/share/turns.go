@@ -8,14 +8,14 @@ const turnPatience, lookEvery = 3 * time.Second, time.Millisecond
 // A connection waits only while it would hold no more than this part of the pool. Beyond that it is its own calls that crowd it.
 const modestPart = 16
 
-// TakeInTurn is Take for a goroutine that may wait. Callers with certificates always leave each other room, so only nameless connections do.
+// GrowInTurn is Grow for a goroutine that may wait. Callers with certificates always leave each other room, so only nameless connections do.
 // While one is the first in line, nobody else takes the room that it needs.
-func (c *Conn) TakeInTurn(bytes int) bool {
-	p := c.pool
-	if c.takeOrEvict(bytes) {
+func (c *Claim) GrowInTurn(bytes int) bool {
+	conn, p := c.conn, c.conn.pool
+	if c.growOrEvict(bytes) {
 		return true
 	}
-	if c.isNameless() && c.held.Load()+int64(bytes) <= p.size/modestPart && c.awaitRoom(bytes) {
+	if conn.isNameless() && conn.held.Load()+int64(bytes) <= p.size/modestPart && c.awaitRoom(bytes) {
 		return true
 	}
 	p.refused.Add(1)
@@ -34,19 +34,19 @@ type wish struct {
 	free int64 // the bytes that must be free for it
 }
 
-func (c *Conn) awaitRoom(bytes int) bool {
-	p, late := c.pool, time.After(turnPatience)
-	c.Resume() // it is not the caller that has stalled
-	defer c.End()
+func (c *Claim) awaitRoom(bytes int) bool {
+	conn, p, late := c.conn, c.conn.pool, time.After(turnPatience)
+	conn.Resume() // it is not the caller that has stalled
+	defer conn.End()
 	select {
 	case p.turn <- struct{}{}:
 		defer func() { <-p.turn }()
 	case <-late:
 		return false
 	}
-	p.first.Store(&wish{c, c.held.Load() + 2*int64(bytes)})
+	p.first.Store(&wish{conn, conn.held.Load() + 2*int64(bytes)})
 	defer p.first.Store(nil)
-	for !c.takeOrEvict(bytes) {
+	for !c.growOrEvict(bytes) {
 		select {
 		case <-time.After(lookEvery):
 		case <-late:
