@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -16,7 +15,6 @@ import (
 	"quayside.example/ledgerwatch/internal/gateway/accesslog"
 	"quayside.example/ledgerwatch/internal/gateway/lease"
 	"quayside.example/ledgerwatch/internal/gateway/rights"
-	"quayside.example/ledgerwatch/reference"
 )
 
 var errNoRepeats = Invalid.Because("a lease, a range in a Txn and a delete of a range take no idempotency key: guard the Txn by a comparison instead")
@@ -118,13 +116,8 @@ func (r *rpc) grantLease(q *pb.LeaseGrantRequest) error {
 }
 
 // permitKeys has the policy judge a right to each of a lease's keys.
-func (r *rpc) permitKeys(keys [][]byte, right func(*rights.Caller, reference.Span) error) error {
-	problem := r.permit(r.Account(), func(c *rights.Caller) (err error) {
-		for _, key := range keys {
-			err = cmp.Or(err, right(c, reference.Only(key)))
-		}
-		return err
-	})
+func (r *rpc) permitKeys(keys [][]byte, right func(*rights.Caller, [][]byte) error) error {
+	problem := r.permit(r.Account(), func(c *rights.Caller) error { return right(c, keys) })
 	if problem != nil {
 		return problem
 	}
@@ -134,7 +127,7 @@ func (r *rpc) permitKeys(keys [][]byte, right func(*rights.Caller, reference.Spa
 func (r *rpc) revokeLease(q *pb.LeaseRevokeRequest) error {
 	r.loggedAs = "lease revoke"
 	return r.inSteps(func(ctx context.Context) (proto.Message, error) {
-		revision, err := r.leases.Revoke(ctx, callersWriter{&r.call}, q.ID, func(keys [][]byte) error { return r.permitKeys(keys, (*rights.Caller).Write) })
+		revision, err := r.leases.Revoke(ctx, callersWriter{&r.call}, q.ID, func(keys [][]byte) error { return r.permitKeys(keys, (*rights.Caller).WriteLeased) })
 		return &pb.LeaseRevokeResponse{Header: r.header(revision)}, err
 	})
 }
@@ -154,7 +147,7 @@ func (r *rpc) describeLease(q *pb.LeaseTimeToLiveRequest) error {
 		if err != nil {
 			return nil, err
 		}
-		return reply, r.permitKeys(reply.Keys, func(c *rights.Caller, key reference.Span) error { return c.Read(key) })
+		return reply, r.permitKeys(reply.Keys, (*rights.Caller).ReadLeased)
 	})
 }
 

@@ -227,7 +227,7 @@ func (p *plan) commit(txn client.Txn) (isDone bool, err error) {
 	if err != nil || result.Branch != client.Then {
 		return false, err
 	}
-	p.describe(result, false)
+	p.describe(drafted{result, &txn}, false)
 	p.revision, p.effects = result.Revision, result.Effects
 	return true, nil
 }

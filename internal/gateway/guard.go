@@ -114,11 +114,11 @@ func judgeRPC(c *rights.Caller, request proto.Message) error {
 	case *pb.RangeRequest:
 		return c.Read(spanOf(q.Key, q.RangeEnd))
 	case *pb.PutRequest:
-		return cmp.Or(judgeWrite(c, reference.Only(q.Key), q.PrevKv), judgeLeased(c, q))
+		return cmp.Or(judgeWrite(c, reference.Only(q.Key), q.PrevKv || q.IgnoreValue || q.IgnoreLease), judgeLeased(c, q))
 	case *pb.LeaseGrantRequest, *pb.LeaseRevokeRequest, *pb.LeaseKeepAliveRequest, *pb.LeaseTimeToLiveRequest, *pb.LeaseLeasesRequest:
 		return c.Use(rights.Leases) // a lease's keys are judged once they are known
 	case *pb.DeleteRangeRequest:
-		return judgeWrite(c, spanOf(q.Key, q.RangeEnd), q.PrevKv)
+		return judgeWrite(c, spanOf(q.Key, q.RangeEnd), q.PrevKv || len(q.RangeEnd) > 0)
 	case *pb.TxnRequest:
 		return judgeEtcdTxn(c, q)
 	case *pb.StatusRequest, *pb.AlarmRequest:
@@ -136,8 +136,10 @@ func judgeLeased(c *rights.Caller, q *pb.PutRequest) error {
 	return nil
 }
 
-func judgeWrite(c *rights.Caller, span reference.Span, showsPrevious bool) error {
-	if showsPrevious {
+// judgeWrite judges a write, which the gateway may have to make out of what it reads there first.
+// Even if it shows none of that, its counts and its limits would tell the keys' names and the values' lengths.
+func judgeWrite(c *rights.Caller, span reference.Span, readsFirst bool) error {
+	if readsFirst {
 		return cmp.Or(c.Write(span), c.Read(span))
 	}
 	return c.Write(span)

@@ -24,7 +24,7 @@ type TxnAnswer struct {
 	Revision  uint64      `json:"revision,string"`
 	Repeated  bool        `json:"repeated,omitempty"`
 	Results   []TxnEffect `json:"results"`
-	Receipt   []byte      `json:"receipt"`
+	Receipt   []byte      `json:"receipt,omitempty"`
 }
 
 // A TxnEffect answers one action.
@@ -64,7 +64,7 @@ func (g *Gateway) serveTxn(w http.ResponseWriter, r *http.Request) *Problem {
 	}
 	a := TxnAnswer{
 		Outcome: OK, Branch: result.Branch.String(), Succeeded: result.Branch == client.Then,
-		Revision: result.Revision, Repeated: result.Repeated, Results: []TxnEffect{}, Receipt: result.Receipt(),
+		Revision: result.Revision, Repeated: result.Repeated, Results: []TxnEffect{}, Receipt: c.receiptFor(result),
 	}
 	crowded := front.ErrCrowded
 	if txn.Writes() {
@@ -103,7 +103,7 @@ func (c *call) repeatAsWrite(w http.ResponseWriter, txn *client.Txn) *Problem {
 	if problem != nil {
 		return problem
 	}
-	a := TxnAnswer{Outcome: OK, Branch: client.Else.String(), Revision: wrote.Index, Repeated: wrote.Repeated, Results: []TxnEffect{}, Receipt: wrote.Receipt()}
+	a := TxnAnswer{Outcome: OK, Branch: client.Else.String(), Revision: wrote.Index, Repeated: wrote.Repeated, Results: []TxnEffect{}, Receipt: c.receiptFor(wrote)}
 	if !wrote.Conflict {
 		a.Branch, a.Succeeded, a.Results = client.Then.String(), true, append(a.Results, showEffect(txn.Then[0], client.Effect{Found: wrote.Changed}))
 	}

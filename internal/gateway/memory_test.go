@@ -9,19 +9,23 @@ import (
 )
 
 // No server answers, so the listings that find room keep it until their time is up, and the others are refused.
-// The connection stays open, since closing it would give everything back.
+// The connections stay open, since closing them would give everything back.
 func TestAnIdleGatewayHasAllItsMemoryAfterRefusedListings(t *testing.T) {
 	t.Parallel()
 	cfg := silentUnion(t).config(t, "c1")
 	cfg.Timeout = patience / 60
 	g := open(t, cfg)
-	kv, all := pb.NewKVClient(dial(t, g, nil).ActiveConnection()), g.Usage().FreeBytes
+	var callers []pb.KVClient
+	for range 200 {
+		callers = append(callers, pb.NewKVClient(dial(t, g, nil).ActiveConnection()))
+	}
+	all := g.Usage().FreeBytes
 	listing := &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b")}
 	inTxn := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: listing}}}}
 	for g.Usage().Refused < 100 {
 		var calls sync.WaitGroup
 		abandoned, abandon := context.WithTimeout(t.Context(), cfg.Timeout/2)
-		for range 100 {
+		for _, kv := range callers {
 			calls.Go(func() { kv.Range(t.Context(), listing) })
 			calls.Go(func() { kv.Range(abandoned, listing) })
 			calls.Go(func() { kv.Txn(t.Context(), inTxn) })

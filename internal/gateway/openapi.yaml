@@ -678,7 +678,7 @@ components:
         floor: {$ref: "#/components/schemas/Decimal"}
     TxnAnswer:
       type: object
-      required: [outcome, branch, succeeded, revision, results, receipt]
+      required: [outcome, branch, succeeded, revision, results]
       properties:
         outcome: {type: string, enum: [ok, short]}
         error: {type: string, description: "Which add could not be made, and why."}
@@ -687,7 +687,7 @@ components:
         revision: {$ref: "#/components/schemas/Revision"}
         repeated: {type: boolean, description: The outcome is that of an earlier request with this idempotency key.}
         results: {type: array, description: One for each action of the branch., items: {$ref: "#/components/schemas/Effect"}}
-        receipt: {type: string, format: byte, description: "One evidence file with the receipts of all its shards. If it only reads, that has its keys at the revision."}
+        receipt: {type: string, format: byte, description: "One evidence file with the receipts of all its shards. If it only reads, that has its keys at the revision, and is left out unless the policy lets the caller read them all."}
     Effect:
       type: object
       required: [op]

@@ -198,6 +198,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Accountability and security (A)
 
+- [bug-receipt-shows-a-hidden-balance.md](bug-receipt-shows-a-hidden-balance.md): receipts, conflicts and counts told a caller what its policy hides.
+- [bug-lease-denial-names-hidden-keys.md](bug-lease-denial-names-hidden-keys.md): a denial quoted the keys of a lease.
 - [bug-a4100-first-root-of-an-epoch.md](bug-a4100-first-root-of-an-epoch.md): two colluders' first false state root in a new epoch convicted nobody.
 - [bug-a2763-a-proven-claimer-keeps-its-seat.md](bug-a2763-a-proven-claimer-keeps-its-seat.md): an older program cannot read the proof of a false claim. Ended with service beside one.
 - [bug-a2078-fork-in-a-partition.md](bug-a2078-fork-in-a-partition.md): the lab's rogue lost one side of its fork in a partition, so nobody had seen a fork.
@@ -276,6 +278,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Hangs and other broken promises (H)
 
+- [bug-refused-listings-wedge-the-gateway.md](bug-refused-listings-wedge-the-gateway.md): a refused listing gave back memory that it never had.
 - [bug-gateway-refuses-all-after-an-overload.md](bug-gateway-refuses-all-after-an-overload.md): an estimate that only answers lower kept an idle gateway shut.
 - [bug-split-watermark-stops-shards.md](bug-split-watermark-stops-shards.md): a leader gave a watermark to one follower only, and the two could never close.
 - [bug-h4200-a-false-alarm-after-a-gap.md](bug-h4200-a-false-alarm-after-a-gap.md): a late direct read made a gateway refuse a healthy shard for good.

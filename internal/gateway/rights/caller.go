@@ -52,6 +52,34 @@ func (c *Caller) Write(span reference.Span) error {
 	return c.cover("write", c.write, []reference.Span{span})
 }
 
+// Reads reports whether the caller may read a key.
+func (c *Caller) Reads(key []byte) bool { return c == nil || c.read.Has(key) }
+
+// ReadLeased judges showing the keys of a lease.
+func (c *Caller) ReadLeased(keys [][]byte) error {
+	if c == nil {
+		return nil
+	}
+	return c.coverLeased("read", c.read, keys)
+}
+
+// WriteLeased judges deleting the keys of a lease.
+func (c *Caller) WriteLeased(keys [][]byte) error {
+	if c == nil {
+		return nil
+	}
+	return c.coverLeased("write", c.write, keys)
+}
+
+// coverLeased names no key, as it is the gateway that has found them.
+func (c *Caller) coverLeased(right string, held reference.Spans, keys [][]byte) error {
+	if slices.ContainsFunc(keys, func(key []byte) bool { return !held.Has(key) }) {
+		return c.lacks(right, " to all the keys of that lease")
+	}
+	return nil
+}
+
+// cover judges spans that the caller has sent, and so may quote them.
 func (c *Caller) cover(right string, held reference.Spans, wanted []reference.Span) error {
 	for _, s := range wanted {
 		switch {
@@ -79,8 +107,9 @@ func (c *Caller) Transact(t *session.Txn) error {
 		return nil
 	}
 	err := c.Use(Connect)
+	getsAll := slices.ContainsFunc(t.If, func(guard session.Compare) bool { return guard.Target == session.FieldValue })
 	for i := range t.If {
-		err = cmp.Or(err, c.compare(&t.If[i]))
+		err = cmp.Or(err, c.compare(&t.If[i], getsAll))
 	}
 	for i := range t.Then {
 		a := &t.Then[i]
@@ -105,9 +134,9 @@ func (c *Caller) Issue(sums [][]byte) error {
 	return nil
 }
 
-func (c *Caller) compare(guard *session.Compare) error {
-	asksNumber := guard.Target != session.FieldValue
-	isCondition := asksNumber && (guard.Number == 0 || guard.Target == reference.FieldRevision && guard.Relation <= reference.NotEqual)
+// compare judges one comparison. If any of a transaction's compares a value, the gateway gets the keys of them all.
+func (c *Caller) compare(guard *session.Compare, isGot bool) error {
+	isCondition := !isGot && (guard.Number == 0 || guard.Target == reference.FieldRevision && guard.Relation <= reference.NotEqual)
 	if isCondition && (c.create.Has(guard.Key) || c.add.Has(guard.Key)) {
 		return nil
 	}
