@@ -116,4 +116,4 @@ That needs no knowledge of devices, and so also covers separate volumes under on
 | None, beside that | 94, 78 | 3,000, 49 | 98,995, 0 |
 
 In both runs of the last four rows that failed calls, the host withheld 55 processor-seconds or more. Against the quiet run without, the archive costs 6 to 17%, so **the target of 5% is still missed.**
-An archive that yields is behind, so three lost disks then cost more than three seconds. A load that stays above the device's rate for a quarter of the retention brings the failures back. That was not run.
+An archive that yields is behind, so three lost disks then cost more than three seconds. [The rule has since changed](bugs/bug-slow-syncs-make-the-archive-lag.md), as this one took a slow device for a full one. A load that stays above the device's rate for a quarter of the retention brings the failures back. That was not run.

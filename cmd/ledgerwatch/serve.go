@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/cli"
+	"quayside.example/ledgerwatch/internal/recovery/archive"
 	"quayside.example/ledgerwatch/internal/recovery/backup"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/tuning"
@@ -53,7 +54,11 @@ func serveCommand() *cobra.Command {
 			tuning.LimitMemory(cfg.MemoryBytes, cfg.IndexBytes())
 		}
 		cfg.Processors = tuning.ForServer()
-		return d.Run(cli.StopPatience, func() error { return backup.Run(cmd.Context(), cfg) })
+		patience := cli.StopPatience
+		if cfg.Archive != "" {
+			patience += archive.StopsWithin
+		}
+		return d.Run(patience, func() error { return backup.Run(cmd.Context(), cfg) })
 	}
 	return cmd
 }

@@ -88,8 +88,8 @@ groups:
           action: Copy the files that `ledgerwatch status` names, and deal with them with `ledgerwatch salvage`.
 
       - alert: LedgerwatchArchiveLags
-        expr: max by (server, firm) (ledgerwatch_server_archive_lag_seconds) > 60
-        for: 2m
+        expr: max by (server, firm) (ledgerwatch_server_archive_lag_seconds) > 3
+        for: 15s
         labels: {severity: warning}
         annotations:
           summary: "The archive of {{ $labels.server }} of {{ $labels.firm }} is {{ $value | humanizeDuration }} behind."

@@ -17,9 +17,6 @@ type ArchiveStatus struct {
 	Failure string  `json:"failure,omitempty"`
 }
 
-// mostArchiveLag is how far an archive may be behind without a warning.
-const mostArchiveLag = 30 * time.Second
-
 func describeArchive(s *frame.ArchiveStatus) *ArchiveStatus {
 	if s == nil {
 		return nil
@@ -45,14 +42,14 @@ func archiveWarnings(servers []client.ServerStatus) []string {
 		case !s.Reachable || a == nil:
 		case a.Failure != "":
 			behind = append(behind, fmt.Sprintf("%s cannot write it (%.300q)", s.Name, a.Failure))
-		case a.Lag > mostArchiveLag && a.Behind > 0:
-			behind = append(behind, fmt.Sprintf("%s is catching up on %d shards", s.Name, a.Behind))
-		case a.Lag > mostArchiveLag:
+		case a.Lag > frame.ArchiveKeepsWithin && a.Behind > 0:
+			behind = append(behind, fmt.Sprintf("%s by %v, and is catching up on %d shards", s.Name, a.Lag.Round(time.Second), a.Behind))
+		case a.Lag > frame.ArchiveKeepsWithin:
 			behind = append(behind, fmt.Sprintf("%s has waited %v for its storage", s.Name, a.Lag.Round(time.Second)))
 		}
 	}
 	if behind == nil {
 		return nil
 	}
-	return []string{"Some archives are behind: " + strings.Join(behind, "; ") + ". No call fails for that, but mend them within the charter's retention, or they get gaps."}
+	return []string{"Some archives are behind: " + strings.Join(behind, "; ") + ". No call fails for that, but a shard that loses its disks now loses what they lack. Mend them within the charter's retention, or they get gaps."}
 }

@@ -46,7 +46,7 @@ const (
 	calmFor = 56 * time.Millisecond
 	// receiptsWithin bounds how long a backup waits for the receipts of the writes before it. That leaves time to replace a member.
 	receiptsWithin = 5 * time.Second
-	// leaveWithin bounds a planned stop.
+	// leaveWithin bounds how long a planned stop waits for others to take the seats.
 	leaveWithin = 5 * time.Second
 	// spaceEvery is how often the disk's free space is read.
 	spaceEvery = time.Second

@@ -5,6 +5,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Lost data (L)
 
+- [bug-planned-stop-leaves-the-archive-short.md](bug-planned-stop-leaves-the-archive-short.md): a server whose archive lagged exited with 0, and left a gap.
+- [bug-slow-syncs-make-the-archive-lag.md](bug-slow-syncs-make-the-archive-lag.md): with syncs of 12 ms every archive fell behind unannounced, and a restore lost 28 s.
 - [bug-an-error-taken-for-an-absence.md](bug-an-error-taken-for-an-absence.md): an unreadable folder hid an archive from a rebuild, and an unreadable file of a client's was replaced.
 - [bug-l3600-a-bound-on-a-leapt-version.md](bug-l3600-a-bound-on-a-leapt-version.md): a guard with a large bound overwrote a put after two restores.
 - [bug-l2410-adopt-to-a-new-key-hides-tails.md](bug-l2410-adopt-to-a-new-key-hides-tails.md): after `adopt` gave disks to new keys, a succession lost writes.

@@ -48,6 +48,7 @@ type batch struct {
 	marks   []mark // one for each shard whose records the server has
 	bytes   int
 	isLast  bool
+	written chan struct{} // if not nil, is closed once the writer has dealt with it
 }
 
 // Feed returns the writer's feed, which must be its only one.
@@ -98,9 +99,6 @@ func (f *Feed) Tick(now, syncTime time.Duration) {
 	default:
 	}
 }
-
-// End hands over all that has a receipt, as the last file before a planned stop. It is for the feed's goroutine.
-func (w *Writer) End(now time.Duration) { w.offer(w.feed.collect(now, true)) }
 
 func (f *Feed) collect(now time.Duration, isLast bool) *batch {
 	b := &batch{at: time.Now(), isLast: isLast}

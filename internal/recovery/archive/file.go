@@ -169,8 +169,10 @@ func writeFile(path string, h *head, parcels []*parcel, signer charter.Signer, y
 	hash := wire.Sum(encoded)
 	signature := signer.Sign(keys.ForArchive, hash)
 	lengths := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte(magic), uint32(len(keyList))), uint32(len(encoded)))
+	y.beginFile()
+	defer y.endFile()
 	return hash, durable.FillFile(path, func(f *os.File) error {
-		w := bufio.NewWriterSize(&piecewise{file: f, afterPiece: y.afterPiece}, 128<<10) // which keeps its first error
+		w := bufio.NewWriterSize(&piecewise{file: f, yielder: y}, 128<<10) // which keeps its first error
 		for _, b := range [][]byte{lengths, keyList, encoded, signature[:]} {
 			_, _ = w.Write(b)
 		}

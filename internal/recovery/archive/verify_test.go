@@ -79,7 +79,7 @@ func TestOneFirmsForgedOrShortenedArchiveIsFoundOut(t *testing.T) {
 			r.archived(4)
 			for _, s := range r.servers {
 				s.ahead.Add(int64(2 * slack))
-				s.writer.End(s.now)
+				must(0, s.writer.End(s.now))
 				s.kill()
 			}
 			rogue := r.servers[0]
@@ -141,7 +141,7 @@ func TestAServerThatHasLeftCannotShortenItsArchiveByMisdatingIt(t *testing.T) {
 	r := newRig(t, 2)
 	r.archived(4)
 	for _, s := range r.servers {
-		s.writer.End(s.now)
+		must(0, s.writer.End(s.now))
 		s.kill()
 	}
 	rogue := r.servers[0]

@@ -24,7 +24,7 @@ const (
 	mostMended = 16 << 20
 	// retryAfter is how long a shard waits after a job that has not made it whole.
 	retryAfter = time.Second
-	// closeWithin is how long a server that stops waits for its last file.
+	// closeWithin is how long a writer that is closed may take over what it has been given.
 	closeWithin = 3 * time.Second
 )
 
@@ -49,6 +49,10 @@ type Writer struct {
 	asks    chan ask
 	mended  chan mended
 	jobs    chan *job
+
+	stop       stop
+	isStopping atomic.Bool
+	brought    atomic.Uint64 // parcels, by the mender
 
 	stopMender         context.CancelFunc
 	menderEnded, ended chan struct{}
@@ -85,15 +89,21 @@ func Start(cfg Config) *Writer {
 		cfg: cfg, batches: make(chan *batch, 16), asks: make(chan ask), mended: make(chan mended), jobs: make(chan *job, 1),
 		stopMender: cancel, menderEnded: make(chan struct{}), ended: make(chan struct{}), currentAt: time.Now(),
 	}
-	w.yielder.closing = ctx.Done()
-	w.yielder.mayRest = func() bool { return w.Status().Lag < cfg.Checker.Charter().Limits().Retention/yieldsWithin }
+	w.yielder.mayRest = w.mayRest
 	go w.runMender(ctx)
 	go w.run()
 	return w
 }
 
+// mayRest holds once the archive has failed to keep up, until it risks a gap. A server that stops has no calls to yield to.
+func (w *Writer) mayRest() bool {
+	lag := w.Status().Lag
+	return !w.isStopping.Load() && frame.ArchiveKeepsWithin < lag && lag < w.cfg.Checker.Charter().Limits().Retention/yieldsWithin
+}
+
 // Close waits a little for what has been handed over. A writer that hangs in its directory is left behind, and touches nothing of the server's.
 func (w *Writer) Close() {
+	w.isStopping.Store(true)
 	w.stopMender()
 	<-w.menderEnded
 	close(w.batches)
@@ -141,7 +151,9 @@ func (w *Writer) run() {
 			}
 			w.marks = b.marks
 			w.append(b)
-			w.queued.Add(-int64(b.bytes))
+			if w.queued.Add(-int64(b.bytes)); b.written != nil {
+				close(b.written)
+			}
 		case m := <-w.mended:
 			w.takeMended(m)
 		}
@@ -157,6 +169,7 @@ func (w *Writer) takeMended(m mended) {
 		}
 	} else if w.progressOf(m.job) != nil {
 		w.extras, w.bytes = append(w.extras, m), w.bytes+m.parcel.length()
+		w.brought.Add(1)
 	}
 	if w.bytes >= mostMended {
 		w.append(&batch{})
@@ -173,7 +186,7 @@ func (w *Writer) progressOf(j *job) *progress {
 
 // assign gives an idle mender a shard that is behind, or else one whose image is due. None has a second job before the first is in a file.
 func (w *Writer) assign() {
-	if w.job != nil || w.tail == nil || w.yielder.hasRestedLately() {
+	if w.job != nil || w.tail == nil || w.yielder.isServerCrowded() && w.mayRest() {
 		return
 	}
 	now, today := time.Now(), w.cfg.Now()

@@ -204,3 +204,35 @@ func TestAServerLeavesAnothersArchiveAlone(t *testing.T) {
 	second.await("it refuses", func() bool { return strings.Contains(second.writer.Status().Failure, "archive of server s1") })
 	r.expectFindings(r.open(first), nil)
 }
+
+// stop is a planned one.
+func (s *server) stop() error {
+	s.await("it has finished", s.writer.Finish)
+	return s.writer.End(s.now)
+}
+
+func TestAPlannedStopFinishesAnArchiveThatLags(t *testing.T) {
+	r := newRig(t, 2)
+	s := r.servers[0]
+	r.archived(2)
+	s.writer.queued.Add(mostHeld) // so that what comes now is dropped
+	r.work(3)
+	s.tick()
+	s.writer.queued.Add(-mostHeld)
+	if err := s.stop(); err != nil {
+		t.Error(err)
+	}
+	r.servers[1].flush()
+	r.expectRestored(r.open(s))
+	r.expectFindings(r.open(r.servers...), nil)
+}
+
+func TestAPlannedStopFailsIfItCannotFinishTheArchive(t *testing.T) {
+	r := newRig(t, 1)
+	r.archived(1)
+	r.servers[0].block()
+	r.work(1)
+	if err := r.servers[0].stop(); err == nil || !strings.Contains(err.Error(), "lacks up to") {
+		t.Errorf("the error is %v", err)
+	}
+}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"io"
 	"sync/atomic"
 	"time"
@@ -8,40 +9,79 @@ import (
 
 // An archive writes two thirds as much again as its server. If the two share a device, or a machine's allowance of throughput,
 // that may have no room for both. Calls wait for the server's syncs, while the archive can catch up later, so the archive yields.
+//
+// A device that is slow to sync need not be full. So the archive rests only once it lags though it writes as fast as it can,
+// and only while the server's syncs are far slower than they are with the archive at rest.
 const (
-	// pieceBytes is how much of a file is put before the device at a time. A smaller file never waits.
-	pieceBytes = 512 << 10
-	// The device counts as shared and full if a piece and the server's own sync both take slowSync.
-	slowSync = 10 * time.Millisecond
-	// The writer then rests restsPerPiece times as long as the piece took, up to longestYield.
-	restsPerPiece, longestYield = 64, 2 * time.Second
-	// mendAfter is how long the writer must have gone without a rest before the mender adds to its work.
-	mendAfter = 5 * time.Second
-	// It stops yielding once it lags by one part in yieldsWithin of the retention, since what the ledgers then drop would be a gap.
+	// A file is put before the device a piece at a time, so that a sync of the server's waits behind one piece at most.
+	// Each time that a file has taken growAfter more with no harm to the server, pieces double, since each costs a sync.
+	smallestPiece, largestPiece = 512 << 10, 16 << 20
+	growAfter                   = fileEvery / 4
+	// The server's syncs are crowded if they take slowSync, and crowding times what they do with the archive at rest.
+	// On a device with room, one piece ahead of them about doubles their time.
+	slowSync, crowding = 25 * time.Millisecond, 3
+	// A rest ends when they are no longer crowded, or else after longestRest.
+	longestRest, lookEvery = 2 * time.Second, 10 * time.Millisecond
+	// The archive stops yielding once it lags by one part in yieldsWithin of the retention, since what the ledgers then drop would be a gap.
 	yieldsWithin = 4
 )
 
-// A yielder paces the writing of files.
+// A yielder paces the writing of files. It is the writer's, but for its atomic fields.
 type yielder struct {
-	serverSync atomic.Int64 // how long the server's own syncs take
+	serverSync atomic.Int64  // how long the server's last sync took, or 0 if it has had none of late
+	pieces     atomic.Uint64 // that have been synced
 	mayRest    func() bool
-	closing    <-chan struct{}
-	restedAt   time.Time
+
+	quietSync time.Duration // how long those take with the archive at rest, or 0
+	piece     int           // the size of the next, or 0 for the smallest
+	sizedAt   time.Time
+	wroteAt   time.Time // when the device last had work from the archive
 }
 
-// afterPiece rests, if a piece that took so long has been in the server's way.
+func (y *yielder) isServerCrowded() bool {
+	return time.Duration(y.serverSync.Load()) >= max(slowSync, crowding*y.quietSync)
+}
+
+// noteQuiet is called when the archive has left the device alone. A server may still be working off a backlog then,
+// so a slow sync is believed only by degrees.
+func (y *yielder) noteQuiet() {
+	if now := time.Duration(y.serverSync.Load()); now > 0 {
+		y.quietSync = min(now, 2*cmp.Or(y.quietSync, now))
+	}
+}
+
+func (y *yielder) beginFile() {
+	if y.sizedAt = time.Now(); y.sizedAt.Sub(y.wroteAt) >= growAfter {
+		y.noteQuiet()
+	}
+}
+
+func (y *yielder) endFile() { y.wroteAt = time.Now() }
+
+func (y *yielder) pieceBytes() int { return cmp.Or(y.piece, smallestPiece) }
+
+// afterPiece sizes the next piece, and rests first if one that took so long has been in the server's way.
 func (y *yielder) afterPiece(took time.Duration) {
-	if took < slowSync || time.Duration(y.serverSync.Load()) < slowSync || !y.mayRest() {
-		return
+	y.pieces.Add(1)
+	if now := time.Duration(y.serverSync.Load()); now > 0 {
+		y.quietSync = min(y.quietSync, now)
 	}
-	select {
-	case <-time.After(min(restsPerPiece*took, longestYield)):
-	case <-y.closing:
+	if took >= slowSync && y.isServerCrowded() {
+		y.rest()
+		y.piece, y.sizedAt = smallestPiece, time.Now()
+	} else if time.Since(y.sizedAt) >= growAfter {
+		y.piece, y.sizedAt = min(2*y.pieceBytes(), largestPiece), time.Now()
 	}
-	y.restedAt = time.Now()
 }
 
-func (y *yielder) hasRestedLately() bool { return time.Since(y.restedAt) < mendAfter }
+func (y *yielder) rest() {
+	for began := time.Now(); y.mayRest() && y.isServerCrowded(); time.Sleep(lookEvery) {
+		if time.Since(began) >= longestRest { // which has not helped
+			y.noteQuiet()
+			return
+		}
+	}
+}
 
 // A piecewise file is synced piece by piece.
 type piecewise struct {
@@ -49,21 +89,21 @@ type piecewise struct {
 		io.Writer
 		Sync() error
 	}
-	afterPiece func(took time.Duration)
-	unsynced   int
+	yielder  *yielder
+	unsynced int
 }
 
 func (p *piecewise) Write(b []byte) (written int, err error) {
 	for len(b) > 0 {
-		if p.unsynced == pieceBytes {
+		if p.unsynced >= p.yielder.pieceBytes() {
 			began := time.Now()
 			if err := p.file.Sync(); err != nil {
 				return written, err
 			}
-			p.afterPiece(time.Since(began))
+			p.yielder.afterPiece(time.Since(began))
 			p.unsynced = 0
 		}
-		n, err := p.file.Write(b[:min(len(b), pieceBytes-p.unsynced)])
+		n, err := p.file.Write(b[:min(len(b), p.yielder.pieceBytes()-p.unsynced)])
 		if written += n; err != nil {
 			return written, err
 		}

@@ -1,0 +1,153 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A smallFS says that it has a size, and notes whether its files have ever outgrown that.
+type smallFS struct {
+	vfs.FS
+	size, peak atomic.Int64
+}
+
+func (fs *smallFS) used() (total int64) {
+	for _, name := range got(fs.List(testDir)) {
+		if info, err := fs.Stat(fs.PathJoin(testDir, name)); err == nil {
+			total += info.Size()
+		}
+	}
+	return total
+}
+
+func (fs *smallFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	size := fs.size.Load()
+	return vfs.DiskUsage{TotalBytes: uint64(size), AvailBytes: uint64(max(0, size-fs.used()))}, nil
+}
+
+// Remove is the only step at which the files shrink.
+func (fs *smallFS) Remove(name string) error {
+	fs.peak.Store(max(fs.peak.Load(), fs.used()))
+	return fs.FS.Remove(name)
+}
+
+const roomFile, roomValue, roomValues = 1 << 20, 32 << 10, 600
+
+func roomyValue(i uint64) []byte { return bytes.Repeat(numbered(nil, i), roomValue/8) }
+
+// openByHand opens a disk whose collector runs only when it is called.
+func openByHand(fs vfs.FS) *fileDisk {
+	o := tiny(fs)
+	o.FileBytes = roomFile
+	d := got(Open(testDir, o)).(*fileDisk)
+	close(d.stopped)
+	<-d.maintained
+	d.stopped = make(chan struct{})
+	return d
+}
+
+func (d *fileDisk) indexAll() {
+	flush(d)
+	d.freeze()
+	orPanic(d.catchUp())
+}
+
+func (d *fileDisk) putRoomy(life Life) {
+	for i := range uint64(roomValues) {
+		if d.Put(parseBulk(slotKey(testShard, i)), roomyValue(i), life); i%8 == 7 {
+			d.indexAll()
+		}
+	}
+}
+
+func TestFreeingGarbageNeedsNoMoreRoomThanIsFree(t *testing.T) {
+	for _, life := range []Life{Brief, Settled} {
+		for _, isAtAStart := range []bool{false, true} {
+			fs := &smallFS{FS: vfs.NewMem()}
+			d := openByHand(fs)
+			d.putRoomy(life)
+			for i := range uint64(roomValues) {
+				if i%5 < 3 {
+					d.Delete(slotKey(testShard, i))
+				}
+			}
+			d.indexAll()
+			size := fs.used() + roomFile
+			if fs.size.Store(size); isAtAStart {
+				orPanic(d.Close())
+				d = openByHand(fs)
+			} else {
+				orPanic(d.collector.run())
+			}
+			if peak, used := fs.peak.Load(), fs.used(); peak > size || used > size*2/3 {
+				t.Errorf("of %d bytes it took %d, and in the end %d", size, peak, used)
+			}
+			for i := range uint64(roomValues) {
+				if value := got(d.Get(slotKey(testShard, i))); i%5 >= 3 && !bytes.Equal(value, roomyValue(i)) {
+					t.Fatalf("value %d has changed", i)
+				}
+			}
+			orPanic(d.Close())
+		}
+	}
+}
+
+func TestAViewKeepsOnlyTheFilesThatItCanReach(t *testing.T) {
+	d := openByHand(vfs.NewMem())
+	defer func() { orPanic(d.Close()) }()
+	d.putRoomy(Settled)
+	view, before, once := d.View(), everything(d), fileBytes(d)
+	for _, life := range []Life{Brief, Settled, Brief, Settled} {
+		d.putRoomy(life)
+		d.collector.due = true
+		orPanic(d.collector.run())
+	}
+	if held := fileBytes(d); held > once*5/2 {
+		t.Errorf("the view and the records take %d bytes each, and the files %d", once, held)
+	}
+	if !slices.Equal(everything(view), before) {
+		t.Error("the view has changed")
+	}
+	view.Close()
+	if orPanic(d.collector.run()); fileBytes(d) > once*3/2 {
+		t.Errorf("without the view the files still take %d bytes", fileBytes(d))
+	}
+}
+
+func TestTheScrubberComesBackToOldFilesOnABusyServer(t *testing.T) {
+	s, files, visits := scrubber{turns: 100}, []uint32{3, 4, 5}, 0
+	for range 100 {
+		for _, number := range s.pick(files) {
+			if s.last = number; number == 3 {
+				visits++
+			}
+		}
+		newest := files[len(files)-1]
+		files = append(files[:3], newest+1, newest+2, newest+3) // all of which die young
+	}
+	if visits < 10 {
+		t.Errorf("the oldest file was checked %d times", visits)
+	}
+}
+
+func TestADiskWhoseDirectoryIsDeletedStops(t *testing.T) {
+	fs := vfs.NewMem()
+	d := got(Open(testDir, tiny(fs))).(*fileDisk)
+	d.Set([]byte("T"), nil)
+	flush(d)
+	orPanic(fs.RemoveAll(testDir))
+	select {
+	case <-d.failed:
+	case <-time.After(time.Minute):
+	}
+	if _, err := d.Commit(); !errors.Is(err, ErrDamaged) {
+		t.Errorf("a commit gives %v", err)
+	}
+	_ = d.Close() // which has nowhere to write
+}
