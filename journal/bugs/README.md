@@ -5,6 +5,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Lost data (L)
 
+- [bug-damage-goes-unseen.md](bug-damage-goes-unseen.md): the scrubber chased new files for ever, and a server whose directory was deleted went on signing.
 - [bug-planned-stop-leaves-the-archive-short.md](bug-planned-stop-leaves-the-archive-short.md): a server whose archive lagged exited with 0, and left a gap.
 - [bug-slow-syncs-make-the-archive-lag.md](bug-slow-syncs-make-the-archive-lag.md): with syncs of 12 ms every archive fell behind unannounced, and a restore lost 28 s.
 - [bug-an-error-taken-for-an-absence.md](bug-an-error-taken-for-an-absence.md): an unreadable folder hid an archive from a rebuild, and an unreadable file of a client's was replaced.
@@ -252,6 +253,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Crashes (C)
 
+- [bug-slow-backup-fills-the-servers-disk.md](bug-slow-backup-fills-the-servers-disk.md): a backup kept every file that was written while it ran.
+- [bug-deleting-records-fills-the-disks.md](bug-deleting-records-fills-the-disks.md): after deletes, the collector copied up to 1 GiB before it freed anything, and all three members exited for good.
 - [bug-c2622-large-gets-commit.md](bug-c2622-large-gets-commit.md): transactions that got too much were made, and took gigabytes.
 - [bug-c2092-txn-of-old-reads-takes-gigabytes.md](bug-c2092-txn-of-old-reads-takes-gigabytes.md): a Txn's reads at a revision were not counted.
 - [bug-c2223-one-txn-takes-five-gigabytes.md](bug-c2223-one-txn-takes-five-gigabytes.md): one small transaction took a gateway to 5 GB.

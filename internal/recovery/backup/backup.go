@@ -90,13 +90,13 @@ func serve(ctx context.Context, dir, name string, take func() (server.Snapshot, 
 		if file, err := os.ReadFile(path); err != nil || json.Unmarshal(file, &r) != nil || os.Remove(path) != nil {
 			continue
 		}
-		if err := send(ctx, r, name, take); err != nil {
+		if err := send(ctx, r, dir, name, take); err != nil {
 			logger.Warn("a backup has failed", "why", err)
 		}
 	}
 }
 
-func send(ctx context.Context, r request, name string, take func() (server.Snapshot, bool)) error {
+func send(ctx context.Context, r request, dir, name string, take func() (server.Snapshot, bool)) error {
 	if !r.Address.Addr().IsLoopback() {
 		return fmt.Errorf("%s is not on this machine", r.Address)
 	}
@@ -113,7 +113,11 @@ func send(ctx context.Context, r request, name string, take func() (server.Snaps
 	}
 	defer snapshot.View.Close()
 	encoder := gob.NewEncoder(conn)
+	freeBefore, _ := disk.Space(dir)
 	write := func(v any) error {
+		if free, size := disk.Space(dir); free < min(disk.EnoughFree(size), freeBefore/2) {
+			return errors.New("the server's disk is filling up with the files that the backup keeps: free some space, or copy faster")
+		}
 		return errors.Join(conn.SetWriteDeadline(time.Now().Add(patience)), encoder.Encode(v))
 	}
 	if err := write(header{r.Secret, name, asked, snapshot.Charter.File(), snapshot.Unreceipted}); err != nil {

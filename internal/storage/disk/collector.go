@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,7 +24,7 @@ const (
 	stepPages = 1024
 	stepBytes = 1 << 20
 	// roundFiles is how many files' worth of survivors may be copied before any
-	// space is freed.
+	// space is freed, if there is ample room.
 	roundFiles = 16
 	// In a file with less than one live byte in sparse, rows are read one by one.
 	sparse = 32
@@ -53,12 +52,7 @@ type collector struct {
 	emptiest  []uint32 // at the last census
 	scrubber  scrubber
 	retired   []retirement
-}
-
-// A retirement is files that only old readings can still reach.
-type retirement struct {
-	files   []uint32
-	readers *atomic.Int32
+	pinned    []uint32 // retired files that only views can still reach
 }
 
 func (c *collector) run() error {
@@ -102,10 +96,15 @@ func (c *collector) collect() error {
 			delete(sizes, number)
 		}
 	}
-	for _, number := range d.files.annexesBeyond(indexed) {
+	for _, number := range slices.Concat(c.pinned, d.files.annexesBeyond(indexed)) {
 		delete(sizes, number)
 	}
 	maps.DeleteFunc(sizes, func(number uint32, _ int64) bool { return isLog(number) && number >= indexed.file() })
+	maps.DeleteFunc(sizes, func(number uint32, _ int64) bool { // to copy these would take room, and free none
+		isPutOff := holdings[number].live > 0 && 2*holdings[number].live <= sizes[number] && d.isPinned(number, collectEvery)
+		c.due = c.due || isPutOff
+		return isPutOff
+	})
 	victims, more := chooseVictims(holdings, sizes, roundFiles*d.files.full)
 	c.emptiest = emptiest(holdings, sizes)
 	chosen := len(victims)
@@ -113,27 +112,37 @@ func (c *collector) collect() error {
 	if more || len(victims) < chosen { // the next census maps those that this one did not
 		c.due, c.notBefore = true, time.Time{}
 	}
-	if len(victims) == 0 {
-		return nil
-	}
+	return c.free(victims, holdings, sizes)
+}
+
+// free copies what is live in some files, emptiest first, and retires them. Freeing garbage must never fill the disk.
+// So where room is short, each file is gone before the next is copied, and one that does not fit waits.
+func (c *collector) free(victims []uint32, holdings map[uint32]holding, sizes map[uint32]int64) error {
+	defer func() { c.copies = nil }()
 	if slices.Contains(victims, c.next.file()) {
 		c.next = 0
 	}
-	for _, number := range victims {
-		if err := c.evacuate(number, holdings[number], sizes[number]); err != nil {
+	var emptied []uint32
+	for i, number := range victims {
+		h := holdings[number]
+		if h.live > 0 && !c.d.files.hasAmpleRoom(h.live) {
+			if err := c.retire(emptied); err != nil {
+				return err
+			}
+			emptied = nil
+			if isUnfreed := len(c.retired)+len(c.pinned) > 0; isUnfreed || !c.d.files.hasRoom(h.live) {
+				if c.due = true; i > 0 { // those files will be gone in a moment
+					c.notBefore = time.Time{}
+				}
+				return nil
+			}
+		}
+		if err := c.evacuate(number, h, sizes[number]); err != nil {
 			return err
 		}
+		emptied = append(emptied, number)
 	}
-	c.copies = nil
-	// A restart must neither replay these files nor find an index that names them.
-	if err := d.flushIndex(); err != nil {
-		return err
-	}
-	d.files.retire(victims)
-	d.mu.Lock()
-	c.retired, d.readers = append(c.retired, retirement{victims, d.readers}), new(atomic.Int32)
-	d.mu.Unlock()
-	return c.removeRetired()
+	return c.retire(emptied)
 }
 
 // worthMapping returns the files whose spans a census notes: those to be scrubbed, and the likely victims, which are
@@ -186,17 +195,6 @@ func chooseVictims(holdings map[uint32]holding, sizes map[uint32]int64, maxCopie
 		victims, copied, garbage = append(victims, number), copied+held, garbage-(sizes[number]-held)
 	}
 	return victims, false
-}
-
-func (c *collector) removeRetired() error {
-	for ; len(c.retired) > 0 && c.retired[0].readers.Load() == 0; c.retired = c.retired[1:] {
-		for _, number := range c.retired[0].files {
-			if err := c.d.files.discard(number); err != nil {
-				return CannotWrite("the data directory", err)
-			}
-		}
-	}
-	return nil
 }
 
 // A holding is what is live in a file.

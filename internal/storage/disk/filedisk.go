@@ -91,6 +91,7 @@ type fileDisk struct {
 	synced   address
 	spare    [][]byte      // for the next batches
 	readers  *atomic.Int32 // that began since files were last retired
+	pins     []*pin        // of the open views
 	err      error         // the first failure; no later batch is written
 }
 
@@ -124,6 +125,14 @@ func Open(dir string, o Options) (Disk, error) {
 	}
 	if err := d.recover(o.Logger); err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot open %s: %w", dir, err), d.closeFiles())
+	}
+	if !d.files.hasAmpleRoom(0) { // the server's first writes might take the room in which garbage can be freed
+		if err = d.catchUp(); err == nil {
+			err = d.collector.collect()
+		}
+		if err != nil {
+			return nil, errors.Join(err, d.closeFiles())
+		}
 	}
 	go d.maintain()
 	return d, nil

@@ -27,7 +27,7 @@ func (h Hint) extent() extent {
 func (r *reading) follow(h Hint) extent {
 	e := h.extent()
 	switch {
-	case h == 0:
+	case h == 0, r.pin != nil && !r.pin.holds(e.at.file()): // a later file may go while the view reads it
 	case r.pending.from(e.at) != nil || r.d.isUnsynced(e.at):
 		e.when = noLimit
 		return e

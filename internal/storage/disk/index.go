@@ -75,16 +75,32 @@ func (d *fileDisk) maintain() {
 		select {
 		case <-d.wake:
 		case <-tick.C:
+			err = d.checkPresence()
 		case <-d.stopped:
 			return
 		}
-		if err = d.catchUp(); err == nil {
+		if err == nil {
+			err = d.catchUp()
+		}
+		if err == nil {
 			err = d.collector.run()
 		}
 	}
 	if !errors.Is(err, errStopped) {
 		_ = d.fail(err)
 	}
+}
+
+// checkPresence fails once the log's newest file has lost its name, as when the directory is deleted. Writes and syncs of
+// an open file would go on succeeding, and the server would sign for bytes that no restart can find.
+func (d *fileDisk) checkPresence() error {
+	d.mu.Lock()
+	end := d.synced
+	d.mu.Unlock()
+	if _, err := d.files.fs.Stat(d.files.path(end.file())); end.offset() > 0 && errors.Is(err, os.ErrNotExist) {
+		return Damage("%s has been deleted or moved", d.files.path(end.file()))
+	}
+	return nil
 }
 
 // catchUp moves into the index the layers whose batches are synced. The index

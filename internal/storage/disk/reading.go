@@ -25,6 +25,7 @@ type reading struct {
 	spare   *spareIterator   // or nil
 	pending *batch
 	readers *atomic.Int32
+	pin     *pin // a view's, in place of its count among the readers
 }
 
 // begin starts a reading of the frozen layers and the index.
@@ -67,12 +68,14 @@ func (d *fileDisk) View() View {
 func (d *fileDisk) Older() View {
 	r := d.begin(d.committed, nil)
 	r.index = d.index.NewSnapshot() // second, so that no layer is in neither
+	r.pin = d.pinFiles()
+	r.end()
 	return &r
 }
 
 func (r *reading) Close() {
 	_ = r.index.Close() // closing a snapshot cannot fail
-	r.end()
+	r.d.unpin(r.pin)
 }
 
 // cannotRead makes the error of a read, if any, stop the server, whoever was reading.

@@ -23,18 +23,33 @@ const (
 // scrubKey holds how far the scrubber has got, so that restarts neglect nothing: file[4], and then the index's next key.
 var scrubKey = []byte{0xff, 0xff, 's'}
 
+// passKey holds where the present pass ends: the log's file[4], and the survivors' file[4].
+var passKey = []byte{0xff, 0xff, 'p'}
+
 type scrubber struct {
 	every time.Duration
 	turns int
 	at    time.Time
 	last  uint32 // the file that was checked last, or 0
 	next  []byte // the index's first key that is yet to be checked
+	// ends are the newest files of each kind when this pass began. A busy server begins files faster than
+	// they are checked, so a pass that went on to the newest would never come back to the old ones.
+	ends [2]uint32
 }
 
 func (s *scrubber) due() bool { return !time.Now().Before(s.at) }
 
 // resume reads how far the last process got.
 func (s *scrubber) resume(r *reading) error {
+	err := r.fromIndex(passKey, func(stored []byte) error {
+		if len(stored) == 8 {
+			s.ends = [2]uint32{binary.BigEndian.Uint32(stored), binary.BigEndian.Uint32(stored[4:])}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	return r.fromIndex(scrubKey, func(stored []byte) error {
 		if len(stored) >= 4 {
 			// The lack of a key is nil: under the race detector, Pebble panics at a bound that is merely empty.
@@ -49,8 +64,14 @@ func (s *scrubber) pick(files []uint32) []uint32 {
 	if !s.due() {
 		return nil
 	}
-	i, _ := slices.BinarySearch(files, s.last+1)
-	return slices.Concat(files[i:], files[:i])[:(len(files)+s.turns-1)/s.turns]
+	left := slices.DeleteFunc(slices.Clone(files), func(number uint32) bool { return number <= s.last || number > s.ends[number%2] })
+	if len(left) == 0 {
+		left, s.last = files, 0
+		for _, number := range files {
+			s.ends[number%2] = number
+		}
+	}
+	return left[:min(len(left), (len(files)+s.turns-1)/s.turns)]
 }
 
 // scrub takes a turn. Damage stops the disk.
@@ -68,6 +89,7 @@ func (c *collector) scrub(files []uint32, holdings map[uint32]holding, sizes map
 	}
 	b := c.d.index.NewBatch()
 	_ = b.Set(scrubKey, append(binary.BigEndian.AppendUint32(nil, s.last), s.next...), nil) // only an indexed batch fails
+	_ = b.Set(passKey, binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, s.ends[0]), s.ends[1]), nil)
 	return c.d.commitIndex(b)
 }
 
