@@ -63,6 +63,8 @@ func (p *Snapshot) Open(c *charter.Checker) (ledgers []*epoch.Final, err error) 
 	switch t := p.Txn; {
 	case slices.ContainsFunc(t.Actions, func(a reference.Action) bool { return a.Op != reference.Get }):
 		return nil, errors.New("the transaction does more than read")
+	case len(t.Consents) > 0: // which no shard has checked
+		return nil, errors.New("a transaction that no shard has seen has consents")
 	case !slices.EqualFunc(p.Keys, t.Keys(), func(k KeyPage, key []byte) bool { return bytes.Equal(k.Key, key) }):
 		return nil, errors.New("the keys are not those of the transaction")
 	case c.Charter().Member(t.Client) == nil:

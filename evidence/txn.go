@@ -50,8 +50,10 @@ func (p *TxnReceipt) AddSalt(v reference.Value) {
 func (p *TxnReceipt) Open(c *charter.Checker) (outcome reference.Verdict, signers []*epoch.Final, err error) {
 	t, shards := p.Txn, p.Txn.Shards(c.Charter())
 	var tally reference.Tally
+	haveFound := map[charter.Shard]bool{}
 	for i := range p.Votes {
 		f, vote, err := p.Votes[i].open(c)
+		hasFindings := len(p.Votes[i].Findings) > 0
 		switch {
 		case err != nil:
 			return outcome, nil, err
@@ -59,6 +61,10 @@ func (p *TxnReceipt) Open(c *charter.Checker) (outcome reference.Verdict, signer
 			return outcome, nil, errors.New("a vote is on another transaction, or by a shard that takes no part")
 		case vote.IsDecided() && tally.IsDecided() && vote.State != tally.State:
 			return outcome, nil, errors.New("the votes contradict each other")
+		case hasFindings && haveFound[f.Epoch.Shard]:
+			return outcome, nil, errors.New("a shard's findings are repeated")
+		case hasFindings:
+			haveFound[f.Epoch.Shard] = true
 		}
 		tally.Count(t, shards, f.Epoch.Shard, vote)
 		signers = append(signers, f)
@@ -125,7 +131,10 @@ func (j judge) txnReceipt(p *TxnReceipt) (*Verdict, error) {
 	}
 	for _, f := range signers {
 		names := describeSeats(j.Charter(), &f.Epoch.Seats)
-		lines = append(lines, fmt.Sprintf("Servers %s, %s and %s signed %s.", names[0], names[1], names[2], describeEntry(f.Vouches.Agreed())))
+		line := fmt.Sprintf("Servers %s, %s and %s signed %s.", names[0], names[1], names[2], describeEntry(f.Vouches.Agreed()))
+		if !slices.Contains(lines, line) {
+			lines = append(lines, line)
+		}
 	}
 	v.Text = strings.Join(lines, "\n")
 	return v, nil

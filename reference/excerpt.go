@@ -2,6 +2,7 @@ package reference
 
 import (
 	"errors"
+	"slices"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/merkle"
@@ -35,9 +36,14 @@ func (t *Txn) Excerpt(actions ...int) Excerpt {
 }
 
 // Open returns the id of the transaction, if its client has signed one that has all the actions.
+//
+// Attack: the holder lists one credit ten times, which takes no key. Defence: no two actions may have one nonce.
 func (e *Excerpt) Open(c *charter.Checker) (id wire.Hash, err error) {
 	for i := range e.Actions {
 		a := &e.Actions[i]
+		if slices.ContainsFunc(e.Actions[:i], func(b ShownAction) bool { return b.nonce == a.nonce }) {
+			return id, errors.New("an action is repeated")
+		}
 		root := a.path.Root(a.leaf(e.Client, e.Time, a.nonce))
 		if i > 0 && root != id {
 			return id, errors.New("the actions are of different transactions")

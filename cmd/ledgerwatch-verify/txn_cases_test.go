@@ -26,7 +26,9 @@ func (s *suite) transactions() {
 	s.add("receipt-get-pending", "genuine", u.Shards[1].Receipt(u.Run(1, reader.Get(payer)), 0))
 	s.add("transaction", "genuine: it was committed", &evidence.TxnReceipt{Txn: t, Votes: votes{own, other}})
 	s.add("transaction-outcome", "genuine: it was committed", &evidence.TxnReceipt{Txn: t, Votes: votes{{Receipt: u.Ask(t, 1, other.Receipt).Receipt()}}})
-	s.add("transaction-one-vote", "invalid: do not decide", &evidence.TxnReceipt{Txn: t, Votes: votes{own, own}})
+	s.add("transaction-one-vote", "invalid: are repeated", &evidence.TxnReceipt{Txn: t, Votes: votes{own, own}})
+	s.add("transaction-one-shard", "invalid: do not decide", &evidence.TxnReceipt{Txn: t, Votes: votes{own, {Receipt: own.Receipt}}})
+	s.add("transaction-findings-twice", "invalid: are repeated", &evidence.TxnReceipt{Txn: t, Votes: votes{own, other, own}})
 	s.add("transaction-other-body", "invalid: another transaction", &evidence.TxnReceipt{Txn: u.Sign("c1", body), Votes: votes{own, other}})
 	other.Findings = own.Findings
 	s.add("transaction-other-findings", "invalid: other findings", &evidence.TxnReceipt{Txn: t, Votes: votes{own, other}})
@@ -70,6 +72,7 @@ func (s *suite) decidedTransactions() {
 	part("undecided", "invalid: have taken effect", t.Excerpt(1), own)
 	part("other-transaction", "invalid: have taken effect", pay(30).Excerpt(1), decision)
 	part("stray-value", "invalid: not that of any put", t.Excerpt(1), decision, []byte("a salt, and then data"))
+	part("credit-twice", "invalid: is repeated", t.Excerpt(1, 0, 1), decision)
 	raised := t.Excerpt(1)
 	raised.Actions[0].By++
 	part("amount-changed", "invalid: not signed", raised, decision)
@@ -128,6 +131,11 @@ func (s *suite) snapshots(u *evidencetest.Union) {
 	disputed := found
 	disputed.Third = page(present, [3]int{0, 2, 1}).Third
 	add("-disputed", "invalid: disagree", o.Clock, reference.Get, lacking, disputed)
+	consented := reference.Txn{
+		Deadline: o.Clock, Consents: []reference.Consent{{Client: s.client.Signer.Member}},
+		Actions: []reference.Action{{Op: reference.Get, Key: []byte(present)}},
+	}
+	s.add("snapshot-with-a-consent", "invalid: has consents", &evidence.Snapshot{Txn: u.Sign("c1", consented), Keys: []evidence.KeyPage{found}})
 	found.Rows = nil
 	add("-no-version", "invalid: not the one", o.Clock, reference.Get, lacking, found)
 }

@@ -15,16 +15,21 @@ func (r *TxnResult) PartialReceipt(keys ...[]byte) []byte {
 	if a == nil || a.commit == nil || len(keys) == 0 {
 		return nil
 	}
-	receipt, numbers := &evidence.PartialReceipt{Commit: a.commit.receipt()}, make([]int, len(keys))
-	for i, key := range keys {
-		numbers[i] = slices.IndexFunc(a.body.Actions, func(action reference.Action) bool {
+	receipt := &evidence.PartialReceipt{Commit: a.commit.receipt()}
+	var numbers []int
+	for _, key := range keys {
+		number := slices.IndexFunc(a.body.Actions, func(action reference.Action) bool {
 			return action.Op != reference.Get && a.tally.Takes(&action) && bytes.Equal(action.Key, key)
 		})
-		if numbers[i] < 0 {
+		if number < 0 {
 			return nil
 		}
-		if a.body.Actions[numbers[i]].Op == reference.Put {
-			receipt.Values = append(receipt.Values, a.values[numbers[i]])
+		if slices.Contains(numbers, number) {
+			continue
+		}
+		numbers = append(numbers, number)
+		if a.body.Actions[number].Op == reference.Put {
+			receipt.Values = append(receipt.Values, a.values[number])
 		}
 	}
 	receipt.Excerpt = a.body.Excerpt(numbers...)
