@@ -26,6 +26,7 @@ type Report struct {
 	Whole  string `json:"whole,omitempty"`
 	Scope  string `json:"scope"`
 	Keys   Scope  `json:"-"` // what Scope describes
+	Hides  bool   `json:"-"` // the access rules hid some keys under the prefix from the reader
 	Shards int    `json:"shards"`
 	// Every shard is as of one revision, which stands for a time.
 	Revision uint64    `json:"revision,string"`
@@ -79,6 +80,7 @@ func (r *Reader) summarize() *Report {
 		p.Whole = r.id(r.Revision, Part{})
 	}
 	p.Scope, p.Shards, p.Revision, p.Time = r.Describe(c), len(r.Shards(c)), r.Revision, reference.Time(r.Revision).Wall()
+	p.Hides = r.hides(c)
 	return p
 }
 

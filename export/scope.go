@@ -50,6 +50,11 @@ func (s *Scope) IsThatOf(c *charter.Charter, client charter.ID) bool {
 	return slices.Equal(s.Spans(c), now.Spans(c))
 }
 
+// hides reports whether the reader may not read all keys under the prefix.
+func (s *Scope) hides(c *charter.Charter) bool {
+	return !c.At(s.Charter).MayReadAll(s.Reader, s.Prefix)
+}
+
 // Describe says which keys the scope has.
 func (s *Scope) Describe(c *charter.Charter) string {
 	text := "all keys"
@@ -59,7 +64,7 @@ func (s *Scope) Describe(c *charter.Charter) string {
 	if !s.Part.IsWhole() {
 		text = fmt.Sprintf("part %s of %s", s.Part, text)
 	}
-	if !c.At(s.Charter).MayReadAll(s.Reader, s.Prefix) {
+	if s.hides(c) {
 		text += fmt.Sprintf(", but only those that %s may read by version %d of the charter", c.Called(s.Reader), s.Charter)
 	}
 	return text

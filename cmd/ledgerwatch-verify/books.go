@@ -18,7 +18,7 @@ type audit struct {
 	total, issued *big.Int
 }
 
-// verifyBooks checks that each book in some full exports of one revision comes to its opening total and its issues.
+// verifyBooks checks, by some full exports of one revision, that each of the charter's books comes to its opening total and its issues.
 func verifyBooks(charterPath string, paths []string) report {
 	c, err := readCharter(charterPath)
 	if err != nil {
@@ -28,7 +28,7 @@ func verifyBooks(charterPath string, paths []string) report {
 	var audits []audit
 	for _, path := range paths {
 		r := verifyExports(charterPath, []string{path}, "", "")
-		if r.Exit != exitGenuine {
+		if len(r.Exports) == 0 {
 			return r
 		}
 		found := r.Exports[0]
@@ -50,7 +50,7 @@ func verifyBooks(charterPath string, paths []string) report {
 			return noVerdict(fmt.Errorf("%s: %w", path, err))
 		}
 	}
-	return judgeBooks(all, slices.DeleteFunc(audits, func(a audit) bool { return a.total == nil }))
+	return judgeBooks(all, audits)
 }
 
 // addUp fills in the numbers for which one export has all the keys.
@@ -79,14 +79,17 @@ func addUp(c *charter.Charter, s *series, audits []audit) error {
 	})
 }
 
+// judgeBooks gives a line for each book. A success needs them all.
 func judgeBooks(r report, audits []audit) report {
 	if len(audits) == 0 {
-		return noVerdict(errors.New("no export has all the accounts of a balanced prefix: export one as a client that may read all of it"))
+		return noVerdict(errors.New("the charter has no balanced prefix"))
 	}
-	lines, isBalanced := []string{fmt.Sprintf("The exports are genuine, and as of revision %d.", r.Exports[0].Revision)}, true
+	revision := r.Exports[0].Revision
+	lines, isBalanced, isChecked := []string{fmt.Sprintf("The exports are genuine, and as of revision %d.", revision)}, true, true
 	for _, a := range audits {
-		if a.issued == nil {
-			return noVerdict(fmt.Errorf("no export has the key %q, which sums the issues: export that too, with --revision %d", a.IssuedKey, r.Exports[0].Revision))
+		if err := a.lack(); err != nil {
+			lines, isChecked = append(lines, fmt.Sprintf("NOT CHECKED: the book %q, as %v, with --revision %d.", a.Prefix, err, revision)), false
+			continue
 		}
 		excess := new(big.Int).Sub(a.total, a.issued)
 		verdict := "BALANCED"
@@ -95,8 +98,23 @@ func judgeBooks(r report, audits []audit) report {
 		}
 		lines = append(lines, fmt.Sprintf("%s: the accounts under %q hold %v. They opened with %d, and %v has been issued.", verdict, a.Prefix, a.total, a.Opening, a.issued))
 	}
-	if r.Text = strings.Join(lines, "\n"); !isBalanced {
+	r.Text = strings.Join(lines, "\n")
+	switch {
+	case !isBalanced:
 		r.Verdict, r.Exit = "unbalanced", exitInvalid
+	case !isChecked:
+		return r.incomplete()
 	}
 	return r
+}
+
+// lack returns an error unless the exports have all that the book's check needs.
+func (a *audit) lack() error {
+	switch {
+	case a.total == nil:
+		return errors.New("no export has all the accounts: export them as a client that may read them all")
+	case a.issued == nil:
+		return fmt.Errorf("no export has the key %q, which sums the issues: export that too", a.IssuedKey)
+	}
+	return nil
 }

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+	"io"
 	"net/http"
 	"os"
 	"strings"
@@ -17,9 +19,10 @@ import (
 func TestAnAuditorChecksTheBooks(t *testing.T) {
 	t.Chdir(t.TempDir())
 	everyone := []string{charter.Everyone}
+	eur := charter.Rule{Prefix: "eur/", Balanced: true, Issuers: []string{"f1"}, Read: everyone, Write: everyone}
 	u, ctx := labtest.InProcess(t, 4, 4, 1, 2, func(d *charter.Draft) {
 		d.Access = []charter.Rule{
-			{Prefix: "eur/", Balanced: true, Issuers: []string{"f1"}, Read: everyone, Write: everyone},
+			eur,
 			{Prefix: "usd/", Balanced: true, Opening: "5", Read: everyone, Write: everyone},
 		}
 	}), labtest.Context(t)
@@ -39,13 +42,31 @@ func TestAnAuditorChecksTheBooks(t *testing.T) {
 		must(g.Export(ctx, transfer.ExportOptions{Path: path, Prefix: []byte(prefix), Revision: revision}))
 	}
 	must(g.Export(ctx, transfer.ExportOptions{Path: "later", Prefix: []byte(charter.IssuedPrefix)}))
+	export := func(path string, usd charter.Rule) {
+		u.Amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{eur, usd}})
+		u.Await(func(client.Status) error {
+			answer := must(http.Get(g.URL + "/v1/charter"))
+			defer answer.Body.Close()
+			if must(charter.Parse(must(io.ReadAll(answer.Body)))).Version() < u.Charter.Version() {
+				return errors.New("the gateway lacks the amendment")
+			}
+			return nil
+		})
+		must(g, g.Connect(ctx))
+		must(g.Export(ctx, transfer.ExportOptions{Path: path}))
+	}
+	export("mended", charter.Rule{Prefix: "usd/", Balanced: true, Read: everyone, Write: everyone})
+	export("hidden", charter.Rule{Prefix: "usd/", Balanced: true, Opening: "5", Read: []string{"f2"}, Write: []string{"f2"}})
 	must(0, os.WriteFile("charter", u.Charter.File(), 0o600))
 	for _, c := range []struct {
 		charter, files string
 		exit           int
 		says           string
 	}{
-		{"charter", "eur issued", exitGenuine, "hold 1000000000000000001. They opened with 0, and 1000000000000000001 has been issued"},
+		{"charter", "eur issued", exitNoVerdict, `NOT CHECKED: the book "usd/"`},
+		{"charter", "eur issued", exitNoVerdict, "hold 1000000000000000001. They opened with 0, and 1000000000000000001 has been issued"},
+		{"charter", "mended", exitGenuine, `BALANCED: the accounts under "usd/"`},
+		{"charter", "hidden", exitNoVerdict, `NOT CHECKED: the book "usd/"`},
 		{"charter", "all eur", exitInvalid, `NOT BALANCED, by -5: the accounts under "usd/"`},
 		{"charter", "eur", exitNoVerdict, "sums the issues"},
 		{"charter", "part issued", exitNoVerdict, "all the accounts"},
@@ -56,5 +77,9 @@ func TestAnAuditorChecksTheBooks(t *testing.T) {
 		if exit := run(strings.Fields("--charter "+c.charter+" --books "+c.files), &said, &said); exit != c.exit || !strings.Contains(said.String(), c.says) {
 			t.Errorf("%s: exit %d, want %d and %q in:\n%s", c.files, exit, c.exit, c.says, &said)
 		}
+	}
+	var sum, said strings.Builder
+	if exit := run(strings.Fields("--charter charter --sum hidden"), &sum, &said); exit != exitNoVerdict || sum.Len() > 0 || !strings.Contains(said.String(), "hid some keys") {
+		t.Errorf("an export with hidden keys has the sum %q, with exit %d:\n%s", &sum, exit, &said)
 	}
 }

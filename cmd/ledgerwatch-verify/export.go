@@ -74,6 +74,8 @@ func verifyExports(charterPath string, paths []string, key, valuePath string) re
 	switch {
 	case key == "" && valuePath != "":
 		return noVerdict(errors.New("with exports, --value needs --key"))
+	case key == "" && r.Whole != nil && !*r.Whole:
+		return r.incomplete()
 	case key == "":
 		return r
 	case search.first == nil:

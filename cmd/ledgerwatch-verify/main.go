@@ -38,13 +38,14 @@ JSON, if all are genuine. --sum prints only the exact sum of their values, which
 must all be whole numbers. With either, the verdict goes to standard error.
 
 --books takes full exports of one revision. It checks that each balanced prefix
-in them holds its opening total plus its issues, and exits with 1 if not.
+holds its opening total plus its issues, and exits with 1 if one does not.
 
 Exit status:
   0  guilt is proven, and the server is named
   1  the evidence is invalid
   2  no verdict: wrong usage, an unreadable file, a bad or outdated charter,
-     unknown rules, or a file that another release checks
+     unknown rules, a file that another release checks, parts that are not
+     whole, or a sum or a book for which the exports lack keys
   3  the evidence is genuine, but proves no guilt
 `
 
@@ -103,7 +104,7 @@ func run(args []string, stdout, stderr io.Writer) int {
 	case *asJSON:
 		line, _ := json.Marshal(r) // a report holds only strings, numbers and times that JSON can spell
 		fmt.Fprintf(stdout, "%s\n", line)
-	case r.Exit == exitNoVerdict:
+	case r.Verdict == "none":
 		fmt.Fprintln(stderr, r.Text)
 	default:
 		fmt.Fprintln(stdout, r.Text)

@@ -107,6 +107,11 @@ func (ps parts) printRecords(c *charter.Charter, to io.Writer) error {
 
 // printSum writes the exact sum of the records' values, which may need over 64 bits. It leaves no record out.
 func (ps parts) printSum(c *charter.Charter, to io.Writer) error {
+	for _, s := range ps {
+		if s.last().Hides {
+			return fmt.Errorf("there is no sum, as the access rules hid some keys from the reader of %s: export a prefix that it may read in full", s.lastPath())
+		}
+	}
 	sum := new(big.Int)
 	err := ps.eachRecord(c, func(key []byte, row *export.Row) error { return addAmount(sum, key, row) })
 	if err == nil {

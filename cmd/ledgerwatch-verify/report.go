@@ -19,7 +19,7 @@ const (
 
 // A report is the verdict, in the form that --json prints.
 type report struct {
-	Verdict string             `json:"verdict"` // guilty, genuine, open, cleared, invalid or none
+	Verdict string             `json:"verdict"` // guilty, genuine, open, cleared, unbalanced, incomplete, invalid or none
 	Kind    string             `json:"kind,omitempty"`
 	Server  string             `json:"server,omitempty"`
 	Firm    string             `json:"firm,omitempty"`
@@ -67,6 +67,12 @@ func notValid(err error) report {
 
 func noVerdict(err error) report {
 	return report{Verdict: "none", Exit: exitNoVerdict, Text: "NO VERDICT: " + err.Error()}
+}
+
+// incomplete takes the status of a success from a report on genuine files that leave out a part of what was asked about.
+func (r report) incomplete() report {
+	r.Verdict, r.Exit = "incomplete", exitNoVerdict
+	return r
 }
 
 // withValue adds which of the stored values had the data of a file, if one is given.
