@@ -74,6 +74,7 @@ func openChain(l *Log, t councillor.Term, dir string) (*chain, error) {
 	// Every vote names the chain, and so the union and the term.
 	name := wire.Sum(wire.AppendUint(l.cfg.Union[:], t.Number))
 	genesis := &types.GenesisDoc{ChainID: base64.RawURLEncoding.EncodeToString(name[:]), GenesisTime: time.Unix(1, 0), ConsensusParams: types.DefaultConsensusParams()}
+	c.screen.chain = genesis.ChainID
 	genesis.ConsensusParams.Block.MaxBytes = maxBlock
 	genesis.ConsensusParams.Evidence.MaxBytes = 0
 	for _, m := range t.Councillors {

@@ -1,11 +1,13 @@
 package comet
 
 import (
+	"errors"
 	"strconv"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cometbft/cometbft/consensus"
+	rounds "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	pb "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/cometbft/cometbft/types"
@@ -24,6 +26,12 @@ const (
 // roundBytes bounds what one councillor can make the library write to its disk in one round.
 const roundBytes = 3 * maxBlock
 
+// roundVotes bounds the votes and proposals, for each councillor, that one can make the library check in one round. An honest one
+// passes on five kinds of vote at most. A link that brings more starts afresh, so that an honest one would lose nothing.
+const roundVotes = 10
+
+var errTooManyVotes = errors.New("too many votes in one round")
+
 // beatStarts bounds how often between two beats it can make the library send everything again.
 const beatStarts = 4
 
@@ -41,7 +49,8 @@ type link struct {
 	receiving sync.Mutex
 	received  uint64
 	round     [2]int64 // the height and round in which
-	spent     int      // so many bytes have come
+	spent     int      // so many bytes have come,
+	votes     int      // and so many votes and proposals since the link came up
 }
 
 func (k *link) send(kind byte, body []byte) {
@@ -88,6 +97,7 @@ func (k *link) receive(number uint64, kind byte, body []byte) {
 
 func (k *link) connect() {
 	p := &peer{link: k, quit: make(chan struct{})}
+	k.votes = 0
 	k.chain.reactor.InitPeer(p)
 	_ = k.chain.peers.Add(p) // which refuses only a second peer of one name
 	k.peer.Store(p)
@@ -110,35 +120,52 @@ func (k *link) deliver(p *peer, channel byte, body []byte) error {
 	if err != nil {
 		return err
 	}
-	isLogged := channel == consensus.DataChannel || channel == consensus.VoteChannel
-	if !isLogged || k.admit(p, outer.GetBlockPart(), len(body)) {
-		k.chain.reactor.Receive(p2p.Envelope{Src: p, ChannelID: channel, Message: message})
-		k.chain.pace.stir()
+	if channel == consensus.DataChannel || channel == consensus.VoteChannel {
+		if isAdmitted, err := k.admit(p, &outer, len(body)); !isAdmitted {
+			return err
+		}
 	}
+	k.chain.reactor.Receive(p2p.Envelope{Src: p, ChannelID: channel, Message: message})
+	k.chain.pace.stir()
 	return nil
 }
 
-// admit charges for a message that the library would write to its disk before looking at it.
+// admit charges for a message that the library would write to its disk and check on its one goroutine.
 // It keeps out the copies of a block's part that other councillors relay, and whatever the [screen] does.
-func (k *link) admit(p *peer, part *pb.BlockPart, size int) bool {
+func (k *link) admit(p *peer, message *pb.Message, size int) (bool, error) {
 	state := k.chain.core.GetRoundState()
-	if part != nil {
-		index := int(part.Part.Index)
-		isHeld := part.Height == state.Height && state.ProposalBlockParts != nil && state.ProposalBlockParts.BitArray().GetIndex(index) &&
-			string(state.ProposalBlockParts.GetPart(index).Bytes) == string(part.Part.Bytes) && part.Round == state.Round
-		if isHeld || part.Height < state.Height {
-			p.state.SetHasProposalBlockPart(part.Height, part.Round, index)
-			return false
-		}
-		size = max(size, int(types.BlockPartSizeBytes)) // for the room that the screen keeps
-	}
 	if now := [2]int64{state.Height, int64(state.Round)}; now != k.round {
-		k.round, k.spent = now, 0
+		k.round, k.spent, k.votes = now, 0, 0
 	}
-	if k.spent += size; k.spent > roundBytes {
+	if part := message.GetBlockPart(); part != nil {
+		return k.admitPart(p, state, part), nil
+	}
+	k.votes++
+	if k.votes > roundVotes*state.Validators.Size() {
+		return false, errTooManyVotes
+	}
+	if proposal := message.GetProposal(); proposal != nil {
+		k.chain.screen.hearProposal(state, &proposal.Proposal)
+	}
+	return k.spend(size), nil
+}
+
+func (k *link) admitPart(p *peer, state *rounds.RoundState, part *pb.BlockPart) bool {
+	index := int(part.Part.Index)
+	isHeld := part.Height == state.Height && state.ProposalBlockParts != nil && state.ProposalBlockParts.BitArray().GetIndex(index) &&
+		string(state.ProposalBlockParts.GetPart(index).Bytes) == string(part.Part.Bytes) && part.Round == state.Round
+	if isHeld || part.Height < state.Height {
+		p.state.SetHasProposalBlockPart(part.Height, part.Round, index)
 		return false
 	}
-	return part == nil || k.chain.screen.admit(k.chain.core, part.Height, &part.Part)
+	size := max(part.Size(), int(types.BlockPartSizeBytes)) // for the room that the screen keeps
+	return k.spend(size) && k.chain.screen.admit(k.chain.core, part.Height, &part.Part)
+}
+
+// spend charges for some bytes, and reports whether the round had room for them.
+func (k *link) spend(size int) bool {
+	k.spent += size
+	return k.spent <= roundBytes
 }
 
 // A peer is a link, for as long as it stays up. The library calls only these of the interface's methods.
