@@ -33,9 +33,21 @@ var errStillFilling = fmt.Errorf("%w: the shard's members have yet to fetch its 
 
 // History returns a page of a key's versions, newest first, deletes included. [evidence.File] makes
 // it a file that anyone can check. A page ends early only where the next version is not kept.
+// It has the salts on which two firms agree.
 func (c *Client) History(ctx context.Context, key []byte, options HistoryOptions) (*evidence.History, error) {
 	ctx, cancel := bounded(ctx)
 	defer cancel()
+	told := saltWords{}
+	page, err := c.page(ctx, key, options, told)
+	if err != nil {
+		return nil, err
+	}
+	page.Salts, err = c.agreeOnSalts(ctx, page.Versions, told)
+	return page, err
+}
+
+// page is [Client.History] without the salts.
+func (c *Client) page(ctx context.Context, key []byte, options HistoryOptions, told saltWords) (*evidence.History, error) {
 	if options.Limit <= 0 || options.Limit > evidence.MaxPage {
 		options.Limit = evidence.MaxPage
 	}
@@ -43,13 +55,13 @@ func (c *Client) History(ctx context.Context, key []byte, options HistoryOptions
 	if err != nil {
 		return nil, err
 	}
-	page, from := &evidence.History{Salts: map[uint64]evidence.Salt{}}, options.From
+	page, from := new(evidence.History), options.From
 	if from == (reference.Link{}) {
 		page.Receipt, from = result.Signed(), result.Heads.OfKey
 	} else if newest := result.Heads.OfKey; from.Revision > newest.Revision || from.Index > newest.Index { // it is another key's, and its index means nothing to these members
 		return nil, ErrNotKept
 	}
-	page.Versions, err = c.versions(ctx, key, from, options.Limit, page.Salts)
+	page.Versions, err = c.versions(ctx, key, from, options.Limit, told)
 	switch {
 	case err != nil:
 		return nil, err
@@ -66,15 +78,18 @@ func (c *Client) History(ctx context.Context, key []byte, options HistoryOptions
 func (c *Client) Earlier(ctx context.Context, row *reference.Row, limit int) (page *evidence.History, err error) {
 	ctx, cancel := bounded(ctx)
 	defer cancel()
-	page = &evidence.History{Salts: map[uint64]evidence.Salt{}}
-	page.Versions, err = c.versions(ctx, row.Key, row.Replaces, min(limit, evidence.MaxPage), page.Salts)
+	page, told := new(evidence.History), saltWords{}
+	if page.Versions, err = c.versions(ctx, row.Key, row.Replaces, min(limit, evidence.MaxPage), told); err != nil {
+		return page, err
+	}
+	page.Salts, err = c.agreeOnSalts(ctx, page.Versions, told)
 	return page, err
 }
 
 // versions returns up to limit of a key's versions, from a link back. Each has the hash that the link before it names.
 // A server is asked until it gives less than it could. Then the next has its turn, so that none can feed the client slowly.
 // Silence says nothing of what a server keeps, so the turns go round until enough have answered, or ctx ends.
-func (c *Client) versions(ctx context.Context, key []byte, from reference.Link, limit int, salts map[uint64]evidence.Salt) (list []*reference.Version, err error) {
+func (c *Client) versions(ctx context.Context, key []byte, from reference.Link, limit int, told saltWords) (list []*reference.Version, err error) {
 	shard, lacking := c.Charter().ShardOf(key), denials{}
 	var round []charter.ID
 	var members [charter.Seats]charter.ID
@@ -96,7 +111,7 @@ func (c *Client) versions(ctx context.Context, key []byte, from reference.Link, 
 			round = round[1:]
 			continue
 		}
-		found := follow(&ask, answer.Versions, salts)
+		found := follow(&ask, answer.Versions, told, c.Charter().Member(round[0]).Firm)
 		if len(found) == 0 {
 			lacking[round[0]], round = answer.Whole, round[1:]
 			continue
@@ -127,9 +142,8 @@ func (d denials) showExpiry(members [charter.Seats]charter.ID) bool {
 	return len(slices.DeleteFunc(members[:], func(id charter.ID) bool { return !d[id] })) >= 2
 }
 
-// follow returns as many of an answer's versions as are truly those that were asked for, and notes their salts.
-// Those are only the server's word, but a wrong one makes no false value pass.
-func follow(ask *frame.HistoryAsk, encoded [][]byte, salts map[uint64]evidence.Salt) (list []*reference.Version) {
+// follow returns as many of an answer's versions as are truly those that were asked for, and notes their salts as a firm's word.
+func follow(ask *frame.HistoryAsk, encoded [][]byte, told saltWords, by charter.Firm) (list []*reference.Version) {
 	link := ask.From
 	for _, b := range encoded[:min(len(encoded), ask.Limit)] {
 		var salt evidence.Salt
@@ -138,7 +152,7 @@ func follow(ask *frame.HistoryAsk, encoded [][]byte, salts map[uint64]evidence.S
 			break
 		}
 		if v.Write.Op == Put {
-			salts[v.Revision] = salt
+			told.add(v.Revision, by, salt)
 		}
 		list, link = append(list, v), v.OfKey
 	}
@@ -163,7 +177,7 @@ func (c *Client) Recall(ctx context.Context, key []byte, revision uint64) (*refe
 // versionBefore returns a key's last version before a revision, or nil if it had none, and the revision of the next, or 0.
 func (c *Client) versionBefore(ctx context.Context, key []byte, revision uint64) (_ *reference.Version, replacedAt uint64, _ error) {
 	for options := (HistoryOptions{Limit: 4}); ; options.Limit = min(4*options.Limit, frame.MaxVersions) {
-		page, err := c.History(ctx, key, options)
+		page, err := c.page(ctx, key, options, saltWords{})
 		if err != nil {
 			return nil, 0, err
 		}

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -173,7 +172,7 @@ func (c *Client) eachVersion(ctx context.Context, shard charter.Shard, s *TearSe
 
 func (c *Client) eachEarlier(ctx context.Context, v *reference.Version, after uint64, take func(*reference.Version)) (unkept uint64, err error) {
 	for limit := 4; v.OfKey.Revision > after; limit = min(4*limit, frame.MaxVersions) {
-		earlier, err := c.versions(ctx, v.Write.Key, v.OfKey, limit, map[uint64]evidence.Salt{})
+		earlier, err := c.versions(ctx, v.Write.Key, v.OfKey, limit, saltWords{})
 		if err != nil {
 			return 0, fmt.Errorf("the history of %q at revision %d: %w", v.Write.Key, v.OfKey.Revision, err)
 		}

@@ -38,6 +38,7 @@ type Local struct {
 	running map[string]func() // what stops each member
 	watcher *client.Client
 	isLost  atomic.Pointer[func(string, frame.Frame) bool]
+	change  atomic.Pointer[func(string, frame.Frame) frame.Frame]
 }
 
 // InProcess starts the union of [chartertest.New], which must have a client, and returns once every shard serves at home.
