@@ -59,7 +59,7 @@ func (p *part) page() evidence.Page {
 func (p *part) third() *frame.Claim {
 	signer := func(m *frame.Claim) charter.ID { return m.Signed().By.Seal.Server }
 	for _, m := range p.claims {
-		if m == nil || signer(m) == signer(p.agreed[0]) || signer(m) == signer(p.agreed[1]) {
+		if m == nil || !p.counts(m) || signer(m) == signer(p.agreed[0]) || signer(m) == signer(p.agreed[1]) {
 			continue
 		}
 		if _, disputed := m.Compare(&p.agreed[0].Claim.Claim); disputed == nil {
@@ -67,6 +67,14 @@ func (p *part) third() *frame.Claim {
 		}
 	}
 	return nil
+}
+
+// counts reports whether a claim is that of a process which has a seat. Only such a claim is believed.
+//
+// Attack: a member hides a write behind a watermark, and seals that claim as another incarnation. The proof needs a vouch of the
+// same process, and that one has made none. Defence: its claim is as good as silence, so each lie that could be believed can be proven.
+func (p *part) counts(m *frame.Claim) bool {
+	return slices.Contains(p.epoch.Seats[:], m.Signed().By.Seal.Process)
 }
 
 // manyShards is how many make a watermark cheaper than an entry in each.
@@ -329,9 +337,9 @@ func (r *round) endBy(d frame.Decline) bool {
 	return true
 }
 
-// compare holds a new claim against the part's others, and notes which two agree. It reports false if any two differ.
+// compare holds a new claim against the part's others, and notes which two agree. It reports false if any two differ, or it does not count.
 func (r *round) compare(p *part, m *frame.Claim, now time.Duration) (agree bool) {
-	agree = true
+	agree = p.counts(m)
 	for _, other := range p.claims {
 		if other == nil || other == m {
 			continue
@@ -341,6 +349,9 @@ func (r *round) compare(p *part, m *frame.Claim, now time.Duration) (agree bool)
 			r.s.dispute(p.epoch, m.Signed().Claim, disputed, now)
 			r.s.dispute(p.epoch, other.Signed().Claim, disputed, now)
 			agree = false
+			continue
+		}
+		if !p.counts(m) || !p.counts(other) {
 			continue
 		}
 		for _, supplier := range []*frame.Claim{m, other} {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -57,6 +58,32 @@ func claimOldLedger(*Rogue) conduct {
 		m.Lines = slices.DeleteFunc(slices.Clone(m.Lines), func(l evidence.Line) bool { return l.Revision > old.Settled })
 		m.Rows = slices.DeleteFunc(slices.Clone(m.Rows), func(w reference.Row) bool { return w.Record.Revision > old.Settled })
 	}}
+}
+
+// These are like claim-old-ledger and omit-key, but seal their claims in the name of an incarnation that has never run.
+const (
+	ClaimAsAnother   = "claim-as-another"
+	OmitKeyAsAnother = "omit-key-as-another"
+)
+
+func (r *Rogue) asAnother(lie conduct) conduct {
+	other, number := r.self.Incarnation, uint64(0)
+	other[0]++
+	lie.send = func(_ transport.Peer, f frame.Frame) frame.Frame {
+		claims, ok := f.(*frame.Claims)
+		if !ok || len(claims.Claims) == 0 {
+			return f
+		}
+		var heads []epoch.Statement
+		for i := range claims.Claims {
+			heads = append(heads, &claims.Claims[i].Head().Vouch)
+		}
+		number++
+		resealed := *claims
+		resealed.Parcel = r.sealAs(other, number, heads...)
+		return &resealed
+	}
+	return lie
 }
 
 // RewritePast is like omit-key, but strikes only in claims about revisions that are over a minute old.

@@ -25,6 +25,8 @@ var plots = map[string]func(*Rogue) conduct{
 	ClaimRivalLedger:  omitKeyAnd(func(m *frame.Claim) { m.Point.Hash[0]++ }),
 	ClaimFalseRoot:    omitKeyAnd(func(m *frame.Claim) { m.Checkpoint.Root[0]++ }),
 	ClaimOldLedger:    claimOldLedger,
+	ClaimAsAnother:    func(r *Rogue) conduct { return r.asAnother(claimOldLedger(r)) },
+	OmitKeyAsAnother:  func(r *Rogue) conduct { return r.asAnother(conduct{claim: omitKey}) },
 	RewritePast:       lieInClaims(omitOldKey),
 	Withhold:          withholdResults,
 	LieInFlood:        lieInFlood,

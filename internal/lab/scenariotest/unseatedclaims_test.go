@@ -5,6 +5,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
@@ -40,5 +41,20 @@ func TestAProvableLieOfAProcessWithNoSeatIsStillProven(t *testing.T) {
 		}
 		s.await("the lie is proven", 10*second, func() bool { return s.Node(b).Docket().IsExposed(c) })
 		s.expectTrusted(a, b, x)
+	})
+}
+
+func TestAWriteThatAnotherIncarnationHidesIsProven(t *testing.T) {
+	knownbug.Open(t, "stale-listing-goes-unproven", "the lie is proven")
+	play(t, sim.Setting{Rogue: c}, func(s *scene) {
+		s.Order(rogue.ClaimAsAnother)
+		for range 12 {
+			s.expectListing(0, "k=old")
+		}
+		s.put(alice, "later", "new")
+		for range 12 {
+			s.expectListing(0, "k=old later=new")
+		}
+		s.await("the lie is proven", 60*second, func() bool { return s.Node(b).Docket().IsExposed(c) })
 	})
 }
