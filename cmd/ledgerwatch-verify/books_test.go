@@ -45,7 +45,10 @@ func TestAnAuditorChecksTheBooks(t *testing.T) {
 	export := func(path string, usd charter.Rule) {
 		u.Amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{eur, usd}})
 		u.Await(func(client.Status) error {
-			answer := must(http.Get(g.URL + "/v1/charter"))
+			answer, err := http.Get(g.URL + "/v1/charter")
+			if err != nil {
+				return err
+			}
 			defer answer.Body.Close()
 			if must(charter.Parse(must(io.ReadAll(answer.Body)))).Version() < u.Charter.Version() {
 				return errors.New("the gateway lacks the amendment")

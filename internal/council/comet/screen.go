@@ -135,7 +135,7 @@ func (s *screen) blockOf(part *types.Part, round *rounds.RoundState) *screened {
 // It decodes nothing else. Two million empty transactions fit in a block, and would take a second and 800 MB.
 func isLean(content []byte, councillors int) bool {
 	const framing, vote = 1024, 128 // a header is under 630 bytes, and a vote with our signatures under 114
-	_, rest := firstField(content) // after the header
+	_, rest := firstField(content)  // after the header
 	data, _ := firstField(rest)
 	transaction, _ := firstField(data)
 	return len(content)-len(transaction) <= framing+vote*councillors
