@@ -127,6 +127,9 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Wrong answers (W)
 
+- [bug-netting-of-a-failed-listing.md](bug-netting-of-a-failed-listing.md): the manual's netting took a failed listing for an empty day, and netted earlier days again.
+- [bug-books-skips-a-book.md](bug-books-skips-a-book.md): `--books`, `--sum` and parts that are not whole exited with 3, though they lacked keys.
+- [bug-batch-receipt-counts-a-credit-twice.md](bug-batch-receipt-counts-a-credit-twice.md): anyone could repeat a credit in a genuine receipt, and a snapshot could show a forged consent.
 - [bug-get-misses-an-earlier-put.md](bug-get-misses-an-earlier-put.md): a get passed over a write that already had its revision.
 - [bug-w4202-a-lagging-archive-looked-current.md](bug-w4202-a-lagging-archive-looked-current.md): an archive that lagged was dated as current.
 - [bug-w33-a-mistaken-recover.md](bug-w33-a-mistaken-recover.md): after a mistaken `recover`, a client cut off with the old members read stale values.
@@ -201,6 +204,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Accountability and security (A)
 
+- [bug-stale-listing-goes-unproven.md](bug-stale-listing-goes-unproven.md): a claim of another incarnation no longer counts. Open: it is not proven either.
+- [bug-false-salt-denies-a-write.md](bug-false-salt-denies-a-write.md): a history took its salts on one server's word.
 - [bug-receipt-shows-a-hidden-balance.md](bug-receipt-shows-a-hidden-balance.md): receipts, conflicts and counts told a caller what its policy hides.
 - [bug-lease-denial-names-hidden-keys.md](bug-lease-denial-names-hidden-keys.md): a denial quoted the keys of a lease.
 - [bug-a4100-first-root-of-an-epoch.md](bug-a4100-first-root-of-an-epoch.md): two colluders' first false state root in a new epoch convicted nobody.
@@ -283,6 +288,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Hangs and other broken promises (H)
 
+- [bug-slow-blocks-stop-the-council.md](bug-slow-blocks-stop-the-council.md): invalid blocks that were slow to check made honest rounds fail.
 - [bug-refused-listings-wedge-the-gateway.md](bug-refused-listings-wedge-the-gateway.md): a refused listing gave back memory that it never had.
 - [bug-gateway-refuses-all-after-an-overload.md](bug-gateway-refuses-all-after-an-overload.md): an estimate that only answers lower kept an idle gateway shut.
 - [bug-split-watermark-stops-shards.md](bug-split-watermark-stops-shards.md): a leader gave a watermark to one follower only, and the two could never close.
