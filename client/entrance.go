@@ -9,9 +9,10 @@ import (
 
 // A started operation waits for the client's goroutine.
 type started struct {
-	op   Op
-	done func(*Result, error)
-	txn  func() // if it is set, it starts a transaction in place of op, and done hears only of a refusal
+	op      Op
+	timeout time.Duration // if it is urgent
+	done    func(*Result, error)
+	txn     func() // if it is set, it starts a transaction in place of op, and done hears only of a refusal
 }
 
 // Shed reports whether the client is so far behind that an operation with this time-out is best refused. Its caller
@@ -47,6 +48,9 @@ func (c *Client) enter(s started, timeout time.Duration) (mustWake bool, err err
 	switch {
 	case c.closed:
 		return false, session.ErrClosed
+	case session.IsUrgent(&s.op):
+		s.timeout = timeout
+		c.urgent = append(c.urgent, s)
 	case !c.entrance.Sheds(timeout), session.IsDearToRefuse(&s.op) && c.entrance.HasRoom(timeout):
 		c.entrance.Add(window.Entry[started]{Call: s, At: now, Timeout: timeout})
 	case len(c.refused) < maxRefused:
@@ -54,7 +58,7 @@ func (c *Client) enter(s started, timeout time.Duration) (mustWake bool, err err
 	default:
 		return false, session.ErrBehind
 	}
-	return c.entrance.Len()+len(c.refused) == 1 && !c.batching, nil
+	return c.entrance.Len()+len(c.urgent)+len(c.refused) == 1 && !c.batching, nil
 }
 
 // take hands the session a round of the operations that were started.
@@ -63,9 +67,12 @@ func (c *Client) take() {
 	c.mu.Lock()
 	c.entrance.Latency = c.session.Latency()
 	c.round = c.entrance.Take(c.round, now)
-	refused := c.refused
-	c.refused, c.isBehind = nil, c.entrance.Len() > 0
+	urgent, refused := c.urgent, c.refused
+	c.urgent, c.refused, c.isBehind = nil, nil, c.entrance.Len() > 0
 	c.mu.Unlock()
+	for i := range urgent {
+		c.session.Start(urgent[i].op, urgent[i].timeout, urgent[i].done)
+	}
 	for _, done := range refused {
 		done(nil, session.ErrBehind)
 	}

@@ -37,10 +37,7 @@ func (r *rpc) inSteps(serve func(context.Context) (proto.Message, error)) error 
 }
 
 func (r *rpc) failWith(err error) {
-	problem, isProblem := errors.AsType[*Problem](err)
 	switch _, isStatus := status.FromError(err); {
-	case isProblem:
-		r.fail(problem)
 	case isStatus:
 		r.End(nil, err)
 	case errors.Is(err, lease.ErrNotFound):
@@ -49,11 +46,24 @@ func (r *rpc) failWith(err error) {
 		r.End(nil, rpctypes.ErrGRPCLeaseExist)
 	case errors.Is(err, lease.ErrLongTerm):
 		r.End(nil, rpctypes.ErrGRPCLeaseTTLTooLarge)
-	case errors.Is(err, client.ErrUnknown):
-		r.fail(Unknown.Because("%v", err))
 	default:
-		r.fail(explain(client.Get, false, err))
+		r.fail(explainSteps(r.OnlyReads, err))
 	}
+}
+
+// explainSteps says that a call which writes has had no effect only if its error says so.
+func explainSteps(onlyReads bool, err error) *Problem {
+	switch problem, isProblem := errors.AsType[*Problem](err); {
+	case isProblem && problem.Outcome == Unknown && errors.Is(err, lease.ErrUnprepared):
+		return Refused.Because("%v (%v); it is safe to send again", client.ErrRefused, lease.ErrUnprepared)
+	case isProblem:
+		return problem
+	case errors.Is(err, client.ErrUnknown):
+		return Unknown.Because("%v", err)
+	case onlyReads:
+		return explain(client.Get, false, err)
+	}
+	return explain(txnKind, false, err)
 }
 
 // awaitOrErr is [await], with its problem as an error.

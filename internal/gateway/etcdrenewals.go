@@ -128,7 +128,7 @@ func (s *renewalStream) work(ctx context.Context) (err error) {
 
 // renew returns a term of 0 for a lease that has ended.
 func (s *renewalStream) renew(ctx context.Context, last lease.Lease) (lease.Lease, error) {
-	c := &call{Gateway: s.Gateway, door: etcdDoor, caller: s.Call(), deadline: s.deadlineFor(s.Call().Deadline)}
+	c := &call{Gateway: s.Gateway, door: etcdDoor, caller: s.Call(), deadline: s.deadlineFor(s.Call().Deadline), isRenewal: true, isRepeated: s.isRetrying(s.Call())}
 	ctx, cancel := context.WithDeadline(ctx, c.deadline)
 	defer cancel()
 	l, err := s.leases.Renew(ctx, renewalsWriter{c}, last)
@@ -141,9 +141,12 @@ func (s *renewalStream) renew(ctx context.Context, last lease.Lease) (lease.Leas
 	return l, status.Error(codes.Unavailable, err.Error()) // even one in doubt is safe to repeat
 }
 
-// A renewalsWriter leaves its writes out of the access log, which they would swamp.
+// A renewalsWriter leaves its writes out of the access log and the kept receipts, which they would swamp. So it needs neither disk.
 type renewalsWriter struct{ *call }
 
 func (w renewalsWriter) Write(op client.Op) (*client.Result, error) {
+	if w.isRepeated && w.client.Isolation() != client.InTouch { // the stream ends, and its client opens one at its next address
+		return nil, errReadLetGo
+	}
 	return awaitOrErr(func(then func(*client.Result, *Problem)) { w.send(op, then) })
 }

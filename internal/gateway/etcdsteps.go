@@ -208,7 +208,7 @@ func (p *plan) draft(ctx context.Context, judged client.Txn) (err error) {
 		}
 	}
 	for id, keys := range p.leased {
-		if err := p.leases.Attach(ctx, &p.txn, id, keys); err != nil {
+		if err := p.leases.Attach(ctx, callersWriter{&p.call}, &p.txn, id, keys); err != nil {
 			return err
 		}
 	}

@@ -48,3 +48,6 @@ func (g *Gateway) RoutesWithNoPower() []string {
 
 // Usage returns how the callers' memory stands.
 func (g *Gateway) Usage() share.Usage { return g.doors.Usage() }
+
+// ExplainSteps returns the problem of a call in steps, which may write, for an error that is not etcd's.
+func ExplainSteps(err error) *Problem { return explainSteps(false, err) }

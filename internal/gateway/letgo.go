@@ -34,7 +34,7 @@ type repeatable struct {
 
 // orLetGo returns an ending for one of a call's operations. It calls then, unless that has been told that the operation is let go.
 func orLetGo[Result any, Ending ~func(*Result, *Problem)](c *call, writes bool, idempotencyKey string, then Ending) Ending {
-	if !c.isRepeated || writes && idempotencyKey == "" {
+	if !c.isRepeated || writes && idempotencyKey == "" && !c.isRenewal {
 		return then
 	}
 	why := errReadLetGo

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http/httptest"
@@ -88,5 +89,11 @@ func TestToolsTellARefusalFromABrokenConnection(t *testing.T) {
 				t.Errorf("%s printed %q, and not %q", script, got, want)
 			}
 		}
+	}
+}
+
+func TestAnErrorOfNoKnownKindLeavesAWriteInDoubt(t *testing.T) {
+	if got := gateway.ExplainSteps(errors.New("something new")); got.Outcome != gateway.Unknown {
+		t.Errorf("got %s: %v", got.Outcome, got)
 	}
 }

@@ -50,7 +50,7 @@ const fewCalls = window.FewCalls
 
 // hasRoom reports whether a call may leave. A shard may always have one in flight, so that others which have stalled cannot shut it out.
 func (s *Session) hasRoom(l *lineup, c *call, now time.Duration) bool {
-	return l.window.Room() > 0 || c.shard.inFlight == 0 || s.underWay*weight(c) <= fewCalls || !c.shard.flow.isSlow() && c.turnedAway == 0 && s.overdraft.Allows(weight(c), now)
+	return c.isUrgent || l.window.Room() > 0 || c.shard.inFlight == 0 || s.underWay*weight(c) <= fewCalls || !c.shard.flow.isSlow() && c.turnedAway == 0 && s.overdraft.Allows(weight(c), now)
 }
 
 // mostInFlight bounds the weight of a slow shard's calls, however wide the window is. Any other has at most a burst.
@@ -133,7 +133,7 @@ func (h *shard) hasKeptTooLong(c *call) bool {
 func (s *Session) shed(h *shard) {
 	for _, waiting := range [...]state{newRead, newWrite, resending, queuedTxn} {
 		for c := range h.calls[waiting].all {
-			if c.inDoubt() || !h.hasKeptTooLong(c) {
+			if c.inDoubt() || c.isUrgent || !h.hasKeptTooLong(c) {
 				break
 			}
 			s.giveUp(c, ErrOverloaded, "it is sent more than it can answer")

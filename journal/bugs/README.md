@@ -5,6 +5,9 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Lost data (L)
 
+- [bug-stopped-shard-ends-a-lease-elsewhere.md](bug-stopped-shard-ends-a-lease-elsewhere.md): a put with a lease locked that lease's term until another shard had decided.
+- [bug-renewals-stay-on-a-cut-off-gateway.md](bug-renewals-stay-on-a-cut-off-gateway.md): a cut-off gateway held the renewals that another could have made.
+- [bug-overload-ends-renewed-leases.md](bug-overload-ends-renewed-leases.md): renewals were shed like any write, while their leases ran down.
 - [bug-damage-goes-unseen.md](bug-damage-goes-unseen.md): the scrubber chased new files for ever, and a server whose directory was deleted went on signing.
 - [bug-planned-stop-leaves-the-archive-short.md](bug-planned-stop-leaves-the-archive-short.md): a server whose archive lagged exited with 0, and left a gap.
 - [bug-slow-syncs-make-the-archive-lag.md](bug-slow-syncs-make-the-archive-lag.md): with syncs of 12 ms every archive fell behind unannounced, and a restore lost 28 s.

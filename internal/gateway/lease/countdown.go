@@ -16,9 +16,10 @@ const (
 // A countdown knows when leases have run out. It counts only the time in which their shard was heard from, and only from when it saw a renewal,
 // which is after the holder asked for that. So neither a clock nor a delay can shorten a lease.
 type countdown struct {
-	heardAt time.Duration // by the timer
-	counted time.Duration
-	leases  map[ID]*count
+	heardAt  time.Duration // by the timer
+	counted  time.Duration
+	leases   map[ID]*count
+	renewing map[ID]int // how many renewals of each this gateway has in hand
 }
 
 type count struct {
@@ -34,6 +35,10 @@ func (c *countdown) hear(now time.Duration) {
 		c.counted += gap
 		return
 	}
+	c.reprieveAll()
+}
+
+func (c *countdown) reprieveAll() {
 	for _, l := range c.leases {
 		c.reprieve(l)
 	}
@@ -61,7 +66,27 @@ func (c *countdown) see(id ID, revision uint64, seconds int64) {
 	}
 }
 
-func (c *countdown) isDue(l *count) bool { return !l.isEnding && l.endsAt <= c.counted }
+func (c *countdown) beginRenewal(id ID) {
+	if c.renewing == nil {
+		c.renewing = map[ID]int{}
+	}
+	c.renewing[id]++
+}
+
+// endRenewal counts a renewal that has failed as if it had not. The watch tells of any other.
+func (c *countdown) endRenewal(id ID, hasFailed bool, now time.Duration) {
+	if c.renewing[id]--; c.renewing[id] == 0 {
+		delete(c.renewing, id)
+	}
+	if l := c.leases[id]; l != nil && hasFailed && l.term > 0 {
+		l.endsAt = max(l.endsAt, c.counted+min(now-c.heardAt, longestGap)+padded(l.term))
+	}
+}
+
+func (c *countdown) isDue(id ID) bool {
+	l := c.leases[id]
+	return !l.isEnding && l.endsAt <= c.counted && (c.renewing[id] == 0 || l.term == 0)
+}
 
 // left returns how long a lease has by this count, without its padding.
 func (c *countdown) left(l *count, now time.Duration) time.Duration {

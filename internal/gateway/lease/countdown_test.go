@@ -16,7 +16,7 @@ func TestNoLeaseIsDueBeforeItsTermOrSoonAfterAnOutage(t *testing.T) {
 		hear()
 		c.see(1, 1, term)
 		notBefore := now + time.Duration(term)*time.Second
-		for steps := 0; !c.isDue(c.leases[1]); steps++ {
+		for steps := 0; !c.isDue(1); steps++ {
 			gap := time.Duration(random.Int64N(2e9))
 			if steps < 200 && random.IntN(30) == 0 {
 				gap = time.Duration(4e9 + random.Int64N(1e12))
@@ -36,7 +36,29 @@ func TestNoLeaseIsDueBeforeItsTermOrSoonAfterAnOutage(t *testing.T) {
 
 func TestTheLongestTermDoesNotOverflow(t *testing.T) {
 	var c countdown
-	if c.see(1, 1, MaxTerm); c.isDue(c.leases[1]) {
+	if c.see(1, 1, MaxTerm); c.isDue(1) {
 		t.Error("it is due at once")
+	}
+}
+
+func TestALeaseRunsDownOnlyFromItsHoldersLastTry(t *testing.T) {
+	const term = 10
+	var c countdown
+	now := time.Duration(0)
+	untilDue := func(most time.Duration) (took time.Duration) {
+		for ; took < most && !c.isDue(1); took += time.Second {
+			now += time.Second
+			c.hear(now)
+		}
+		return took
+	}
+	c.see(1, 1, term)
+	c.beginRenewal(1)
+	if untilDue(time.Minute) < time.Minute {
+		t.Error("it is due while a renewal is in hand")
+	}
+	c.endRenewal(1, true, now)
+	if took := untilDue(time.Minute); took < term*time.Second || took > (term+2)*time.Second {
+		t.Errorf("it is due %v after a renewal has failed", took)
 	}
 }

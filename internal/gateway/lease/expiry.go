@@ -15,8 +15,8 @@ import (
 const (
 	// lookEvery is how often a gateway that knows of no lease looks for one that another has granted.
 	lookEvery = 5 * time.Second
-	// mostEndings bounds the leases that a gateway ends at once.
-	mostEndings = 64
+	// mostEndings bounds the leases that a gateway ends at once, and mostRenewals those that it renews.
+	mostEndings, mostRenewals = 64, 512
 	// patience bounds a listing, or the ending of one lease.
 	patience = 10 * time.Second
 )
@@ -104,6 +104,9 @@ func (b *Book) take(records []client.Record, areAll bool) int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.counting.hear(b.timer())
+	if b.client.Isolation() != client.InTouch { // a watch can go on while nobody can write, for want of the councillors
+		b.counting.reprieveAll()
+	}
 	seen := map[ID]bool{}
 	for i := range records {
 		switch id, ok := b.idOf(records[i].Key); {
@@ -126,7 +129,7 @@ func (b *Book) endDue(ctx context.Context, e Expiry) {
 	due := map[ID]*count{}
 	b.mu.Lock()
 	for id, l := range b.counting.leases {
-		if b.counting.isDue(l) {
+		if b.counting.isDue(id) {
 			due[id] = l
 		}
 	}
@@ -137,7 +140,7 @@ func (b *Book) endDue(ctx context.Context, e Expiry) {
 		case <-ctx.Done():
 			return
 		}
-		if !b.beginEnding(l) {
+		if !b.beginEnding(id, l) {
 			<-b.endings
 			continue
 		}
@@ -149,10 +152,10 @@ func (b *Book) endDue(ctx context.Context, e Expiry) {
 }
 
 // beginEnding reports whether a lease is still due, which it is not if there has been an outage since.
-func (b *Book) beginEnding(l *count) bool {
+func (b *Book) beginEnding(id ID, l *count) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	l.isEnding = b.counting.isDue(l) && b.timer()-b.counting.heardAt <= longestGap
+	l.isEnding = b.counting.leases[id] == l && b.counting.isDue(id) && b.timer()-b.counting.heardAt <= longestGap
 	return l.isEnding
 }
 
@@ -167,7 +170,9 @@ func (b *Book) expire(ctx context.Context, e Expiry, id ID, l *count) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	l.isEnding = false
-	b.counting.reprieve(l) // whatever stopped this may have stopped its renewals
+	if !errors.Is(err, client.ErrOverloaded) { // whatever else has stopped this may have stopped its renewals
+		b.counting.reprieve(l)
+	}
 }
 
 // secondsLeft returns what is left of a lease's term. This gateway may have yet to see its renewal, which is then recent.

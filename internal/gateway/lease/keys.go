@@ -101,16 +101,15 @@ func (b *Book) Keys(ctx context.Context, id ID) ([][]byte, error) {
 }
 
 // Attach adds to a transaction what it needs to put some keys with a lease, under Then. If its comparisons fail, begin again.
-func (b *Book) Attach(ctx context.Context, txn *client.Txn, id ID, keys [][]byte) error {
+//
+// It must not name the lease's term. A shard that stopped would keep that locked, and so the lease from being renewed.
+// The roll stands for the lease instead, as the end of one deletes the other.
+func (b *Book) Attach(ctx context.Context, w Committer, txn *client.Txn, id ID, keys [][]byte) error {
 	c := b.client.Charter()
 	if i := slices.IndexFunc(keys, func(key []byte) bool { return !mayLease(c, b.self.ID, key) }); i >= 0 {
 		return fmt.Errorf("%w (%.100q can have a lease only if this gateway may read and delete it)", client.ErrDenied, keys[i])
 	}
-	r, err := b.readRoll(ctx, id)
-	if err != nil {
-		return err
-	}
-	term, err := b.readTerm(ctx, id)
+	r, err := b.openRoll(ctx, w, id)
 	if err != nil {
 		return err
 	}
@@ -121,10 +120,30 @@ func (b *Book) Attach(ctx context.Context, txn *client.Txn, id ID, keys [][]byte
 			return errFull
 		}
 	}
-	isTheSame := client.Compare{Key: keyOf(b.terms, id), Target: client.CreateRevision, Number: int64(term.Created)}
-	txn.If, txn.Then = append(txn.If, isTheSame, Unchanged(r.key, r.revision)), append(txn.Then, r.put())
+	txn.If, txn.Then = append(txn.If, Unchanged(r.key, r.revision)), append(txn.Then, r.put())
 	b.spread(c, txn)
 	return nil
+}
+
+// openRoll returns the roll of a lease that is neither absent nor closing. If that has none yet, it makes an empty one.
+func (b *Book) openRoll(ctx context.Context, w Committer, id ID) (r *roll, err error) {
+	err = Retry(ctx, func() (isDone bool, err error) {
+		if r, err = b.readRoll(ctx, id); err != nil {
+			return false, err
+		}
+		term, err := b.readTerm(ctx, id)
+		if err != nil || r.revision != 0 {
+			return true, err
+		}
+		isTheSame := client.Compare{Key: keyOf(b.terms, id), Target: client.CreateRevision, Number: int64(term.Created)}
+		made, err := w.Commit(client.Txn{If: []client.Compare{isTheSame, Unchanged(r.key, 0)}, Then: []client.Action{r.put()}})
+		if err != nil {
+			return false, fmt.Errorf("%w: %w", ErrUnprepared, err)
+		}
+		r.revision = made.Revision
+		return made.Branch == client.Then, nil
+	})
+	return r, err
 }
 
 // spread makes sure that a transaction has a second shard, if the union has one.

@@ -21,6 +21,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/tuning"
 )
 
@@ -35,13 +36,15 @@ const (
 
 // The errors of this package. A call that returns one has had no effect.
 var (
-	ErrNotFound  = errors.New("no such lease")
-	ErrExists    = errors.New("the lease exists")
-	ErrLongTerm  = errors.New("the term is too long")
-	ErrContended = fmt.Errorf("%w (its time ran out while others changed the lease or the keys)", client.ErrRefused)
+	ErrNotFound = errors.New("no such lease")
+	ErrExists   = errors.New("the lease exists")
+	ErrLongTerm = errors.New("the term is too long")
+	// ErrUnprepared wraps the failure of a write that only prepares for the caller's, and so may be in doubt itself.
+	ErrUnprepared = errors.New("cannot prepare the lease for its first key")
+	ErrContended  = fmt.Errorf("%w (its time ran out while others changed the lease or the keys)", client.ErrRefused)
 )
 
-// A Writer makes a single write in the name of a call's caller.
+// A Writer makes a single operation in the name of a call's caller.
 type Writer interface {
 	Write(client.Op) (*client.Result, error)
 }
@@ -59,6 +62,7 @@ type Book struct {
 	terms, keys string
 	wake        chan struct{}
 	endings     chan struct{} // a place for each that is under way
+	renewals    chan struct{} // likewise
 	expiring    sync.WaitGroup
 
 	timer    func() time.Duration
@@ -72,7 +76,8 @@ func NewBook(c *client.Client, self *charter.Member) *Book {
 	prefix, _, _ := strings.Cut(tagged, "{")
 	return &Book{
 		client: c, self: self, prefix: prefix, terms: tagged + "term/", keys: tagged + "keys/",
-		wake: make(chan struct{}, 1), endings: make(chan struct{}, mostEndings), timer: tuning.StartTimer(),
+		wake: make(chan struct{}, 1), endings: make(chan struct{}, mostEndings), renewals: make(chan struct{}, mostRenewals),
+		timer: tuning.StartTimer(),
 	}
 }
 
@@ -117,29 +122,61 @@ func (b *Book) Grant(w Writer, id ID, term int64) (Lease, error) {
 }
 
 // Renew begins a lease's term again. Given what the last renewal returned, and not only an ID, it usually needs no read.
+//
+// Its operations go before all others. Even if it fails, the holder has shown that it lives, so this gateway counts the whole term again.
 func (b *Book) Renew(ctx context.Context, w Writer, l Lease) (Lease, error) {
-	err := Retry(ctx, func() (bool, error) {
-		if l.Term == 0 {
-			got, err := b.readTerm(ctx, l.ID)
-			if err != nil {
-				return false, err
-			}
-			l.Term, l.Revision = termIn(got.Value), got.Revision
-		}
-		wrote, err := w.Write(client.Op{Kind: client.Put, Key: keyOf(b.terms, l.ID), Value: strconv.AppendInt(nil, l.Term, 10), If: true, Expect: l.Revision})
-		if err != nil || wrote.Conflict {
-			l = Lease{ID: l.ID}
-			return false, err
-		}
-		l.Revision = wrote.Index
-		return true, nil
+	b.changeCount(func(c *countdown) { c.beginRenewal(l.ID) })
+	err := b.inTurn(ctx, func() error {
+		return Retry(ctx, func() (isDone bool, err error) {
+			l, err = b.tryRenewal(w, l)
+			return l.Term != 0, err
+		})
 	})
+	b.changeCount(func(c *countdown) { c.endRenewal(l.ID, err != nil && !errors.Is(err, ErrNotFound), b.timer()) })
 	return l, err
 }
 
-// readTerm returns the record of a lease that is neither absent nor closing.
+func (b *Book) changeCount(change func(*countdown)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	change(&b.counting)
+}
+
+// inTurn bounds the renewals that are under way, or a flood of them would keep all other calls waiting.
+func (b *Book) inTurn(ctx context.Context, renew func() error) error {
+	select {
+	case b.renewals <- struct{}{}:
+		defer func() { <-b.renewals }()
+		return renew()
+	case <-ctx.Done():
+		return client.ErrOverloaded
+	}
+}
+
+// tryRenewal returns a lease with only its ID, unless it has renewed it.
+func (b *Book) tryRenewal(w Writer, l Lease) (Lease, error) {
+	key, unknown := keyOf(b.terms, l.ID), Lease{ID: l.ID}
+	if l.Term == 0 {
+		got, err := openTerm(w.Write(session.Urgent(client.Op{Kind: client.Get, Key: key})))
+		if err != nil {
+			return unknown, err
+		}
+		l.Term, l.Revision = termIn(got.Value), got.Revision
+	}
+	wrote, err := w.Write(session.Urgent(client.Op{Kind: client.Put, Key: key, Value: strconv.AppendInt(nil, l.Term, 10), If: true, Expect: l.Revision}))
+	if err != nil || wrote.Conflict {
+		return unknown, err
+	}
+	l.Revision = wrote.Index
+	return l, nil
+}
+
 func (b *Book) readTerm(ctx context.Context, id ID) (*client.Result, error) {
-	got, err := b.get(ctx, keyOf(b.terms, id))
+	return openTerm(b.get(ctx, keyOf(b.terms, id)))
+}
+
+// openTerm passes on the record of a lease that is neither absent nor closing.
+func openTerm(got *client.Result, err error) (*client.Result, error) {
 	if err == nil && termIn(got.Value) == 0 {
 		err = ErrNotFound
 	}

@@ -174,7 +174,7 @@ func (s *sweep) mend(ctx context.Context, row *reference.Row) error {
 		}
 		isTheSame := Unchanged(row.Key, row.Record.Revision)
 		txn := client.Txn{If: []client.Compare{isTheSame}, Else: []client.Action{{Kind: client.Get, Key: row.Key}}}
-		if err = s.Attach(ctx, &txn, id, [][]byte{row.Key}); errors.Is(err, ErrNotFound) {
+		if err = s.Attach(ctx, s.Committer(ctx), &txn, id, [][]byte{row.Key}); errors.Is(err, ErrNotFound) {
 			txn.Then = []client.Action{{Kind: client.Delete, Key: row.Key}}
 		} else if err != nil {
 			return false, err
