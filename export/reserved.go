@@ -2,7 +2,10 @@ package export
 
 import (
 	"bytes"
+	"fmt"
 	"regexp"
+
+	"quayside.example/ledgerwatch/wire"
 )
 
 // Reserved is within the keys that imports write for themselves. It follows the key or prefix that such a record
@@ -20,4 +23,17 @@ var ownEnding = regexp.MustCompile(Reserved + `(\{[0-9a-f]{32}\}[0-9a-f]{32}|boo
 func IsBookkeeping(key []byte, size uint32) bool {
 	const longestAmount = uint32(len("-9223372036854775808"))
 	return IsReserved(key) && (size == 0 || size > longestAmount) && ownEnding.Match(key)
+}
+
+// KeptOfKey is how much of a key begins the keys of the records about it. The rest is room for the hashes.
+const KeptOfKey = MaxPrefix - 64
+
+// BookkeepingPrefix begins the keys of the records that are kept about a key. They lie in one shard.
+func BookkeepingPrefix(key []byte) []byte {
+	return fmt.Appendf(nil, "%s%s{%.32s}", key[:min(len(key), KeptOfKey)], Reserved, wire.Sum(key))
+}
+
+// BookkeepingKey returns that of one of them, which is named by the hash of some bytes.
+func BookkeepingKey(key, name []byte) []byte {
+	return fmt.Appendf(BookkeepingPrefix(key), "%.32s", wire.Sum(name))
 }

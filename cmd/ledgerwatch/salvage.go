@@ -133,14 +133,15 @@ The client must be able to read and write the keys, and becomes their writer. It
   repeated     the key's last lost put or delete, confirmed or not, is done again
   served       the key has that value, or a later one that was kept
   no effect    the key's requests had changed nothing
+  lease        it is a lease's own record, and a lost lease stays ended
 
 The others need a person, and make the exit status 1:
 
-  conflict     the key has changed since the base
+  conflict     the key has changed since the base, or another file has settled it
   add          an add was lost
   transaction  a part of one was lost; "torn" shows what other shards have kept
   doubtful     the server had not run the request, which may have been a retry, or refused by its condition, a quota or the access rules
-  denied       its writer, or this client, may not write the key`,
+  denied       its writer, or this client, may not write the key; for an import's bookmark, run that import again`,
 	})
 	m := memberFlags(cmd, charter.Client)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {

@@ -12,6 +12,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -77,6 +78,7 @@ type Record struct {
 	Created  uint64 `json:"create_revision,string,omitempty"`
 	Version  uint64 `json:"version,omitempty"`
 	Writer   string `json:"writer"`
+	Leased   bool   `json:"leased,omitempty"` // it was put with a lease; known only beside its value
 }
 
 // Key returns the record's key.
@@ -90,7 +92,7 @@ func SpellRecord(c *charter.Charter, r *client.Record, keyOnly bool) Record {
 		spelt.Writer = writer.Name
 	}
 	if !keyOnly && !r.Deleted() {
-		spelt.Value = SpellValue(r.Value)
+		spelt.Value, spelt.Leased = SpellValue(r.Value), session.LeaseIn(r.Salt) != 0
 	}
 	return spelt
 }

@@ -11,6 +11,9 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
+// archivesID begins the ID of an export from archives, which hides no key. A field of its own would keep older programs from reading the file.
+const archivesID = "0000000000000000"
+
 // ExportArchives writes the records with a prefix as JSON lines, as of a revision, or if that is 0, of the newest that the archives have whole.
 // It loads the archives, and holds one shard's records at a time. After an error the lines have no end, so nothing takes them.
 func ExportArchives(ctx context.Context, w io.Writer, a *archive.Archives, prefix []byte, revision uint64) (_ *export.Report, err error) {
@@ -24,7 +27,7 @@ func ExportArchives(ctx context.Context, w io.Writer, a *archive.Archives, prefi
 	union := c.Union()
 	id := wire.Sum(wire.AppendUint(wire.AppendBytes(append([]byte("archive "), union[:]...), prefix), revision))
 	report := &export.Report{
-		Origin: export.Origin{ID: id.String(), Name: c.Name(), Union: union.String(), Prefix: prefix},
+		Origin: export.Origin{ID: archivesID + id.String()[len(archivesID):], Name: c.Name(), Union: union.String(), Prefix: prefix},
 		Scope:  "every key with the prefix", Shards: len(shards), Revision: revision, Time: reference.Time(revision).Wall(),
 	}
 	buffered := bufio.NewWriter(w)

@@ -17,6 +17,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/strictjson"
 	"quayside.example/ledgerwatch/internal/textfile"
 	"quayside.example/ledgerwatch/reference"
@@ -34,6 +35,8 @@ type line struct {
 	ValueBytes []byte  `json:"value_base64,omitempty"`
 	Deleted    bool    `json:"deleted,omitempty"`
 	Past       *Past   `json:"history,omitempty"`
+
+	isLeased bool // which only a signed export shows
 }
 
 // maxLine has room for a value whose every byte is escaped, and for its history.
@@ -86,6 +89,7 @@ func lineOf(c *charter.Charter, key []byte, row *export.Row, versions []*referen
 	}
 	if row != nil && !l.Deleted {
 		l.ValueText, l.ValueBytes = spell(row.Value.Data())
+		l.isLeased = session.LeaseIn(row.Value.Salt()) != 0
 	}
 	if !export.IsBookkeeping(key, uint32(len(l.value()))) {
 		l.Past = &Past{Name: c.Name(), Union: c.Union().String()}

@@ -12,7 +12,6 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/reference"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // A Past is some of a key's versions in a union that it was imported from.
@@ -27,15 +26,6 @@ type Past struct {
 	Versions []evidence.SignedWrite `json:"versions"`
 }
 
-// keptOfKey is how much of a key begins the keys of its past. The rest is room for the hashes.
-const keptOfKey = export.MaxPrefix - 64
-
-func pastPrefix(key []byte) []byte {
-	return fmt.Appendf(nil, "%s%s{%.32s}", key[:min(len(key), keptOfKey)], export.Reserved, wire.Sum(key))
-}
-
-func pastKey(key, value []byte) []byte { return fmt.Appendf(pastPrefix(key), "%.32s", wire.Sum(value)) }
-
 // An ImportedPast is all that one client has imported of a key's versions in one union, oldest first. It is that client's word.
 type ImportedPast struct {
 	Past
@@ -45,7 +35,7 @@ type ImportedPast struct {
 // Pasts returns what imports have kept of a key's versions in other unions.
 func (g *Gateway) Pasts(ctx context.Context, key []byte) (pasts []ImportedPast, err error) {
 	header := new(export.Header)
-	if header.Scope, err = g.scope(pastPrefix(key)); err != nil {
+	if header.Scope, err = g.scope(export.BookkeepingPrefix(key)); err != nil {
 		return nil, err
 	}
 	if header.Revision, err = g.fresh(ctx, header.Prefix); err != nil {

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/export"
@@ -36,6 +37,8 @@ type Reversal struct {
 	Same    int      `json:"same"`             // records that need no write
 	Limits  string   `json:"limits,omitempty"` // which keys it is of, if the access rules have left out any
 	Changes []Change `json:"changes"`          // in order of keys
+
+	prefix []byte
 }
 
 // A Change is one key's.
@@ -68,7 +71,8 @@ type planner struct {
 
 // PlanRevert works out a reversal, and writes nothing. It holds each key in memory, and the values that are to be put.
 func (g *Gateway) PlanRevert(ctx context.Context, o RevertOptions) (*Reversal, error) {
-	p := &planner{Gateway: g, RevertOptions: o, unmatched: map[string]present{}, isWanted: map[string]bool{}, mayLack: func(*gateway.Record) bool { return false }}
+	p := &planner{Gateway: g, RevertOptions: o, isWanted: map[string]bool{}, mayLack: func(*gateway.Record) bool { return false }}
+	p.prefix = o.Prefix
 	if err := p.listPresent(ctx); err != nil {
 		return nil, err
 	}
@@ -98,21 +102,28 @@ func (p *planner) listPresent(ctx context.Context) (err error) {
 	if p.Revision > p.Reversal.AsOf {
 		return fmt.Errorf("revision %d is later than %d, from which the keys are to go back", p.Revision, p.Reversal.AsOf)
 	}
-	p.Limits, err = p.List(ctx, &Listing{Prefix: p.Prefix, Revision: p.Reversal.AsOf, Values: true}, func(records []gateway.Record) error {
+	p.unmatched, p.Limits, err = p.listAt(ctx, p.Prefix, p.Reversal.AsOf)
+	return err
+}
+
+// listAt returns the records with a prefix at a revision, or at a fresh one if that is 0.
+func (g *Gateway) listAt(ctx context.Context, prefix []byte, revision uint64) (all map[string]present, limits string, err error) {
+	all = map[string]present{}
+	limits, err = g.List(ctx, &Listing{Prefix: prefix, Revision: revision, Values: true}, func(records []gateway.Record) error {
 		for _, r := range records {
 			digest := wire.Sum(r.Bytes())
 			r.Value = gateway.Value{}
-			p.unmatched[string(r.Key())] = present{r, digest}
+			all[string(r.Key())] = present{r, digest}
 		}
 		return nil
 	})
-	return err
+	return all, limits, err
 }
 
 func (p *planner) listEarlier(ctx context.Context) error {
 	limits, err := p.List(ctx, &Listing{Prefix: p.Prefix, Revision: p.Revision, Values: true}, func(records []gateway.Record) error {
 		for _, r := range records {
-			p.want(r.Key(), r.Bytes())
+			p.want(r.Key(), r.Bytes(), r.Leased)
 		}
 		return nil
 	})
@@ -126,8 +137,9 @@ func (p *planner) listEarlier(ctx context.Context) error {
 
 func (p *planner) readExport(in *bufio.Reader) (err error) {
 	var newest uint64
-	isDeleted := map[string]bool{}
+	isDeleted, readers := map[string]bool{}, allReaders(p.charter())
 	take := func(l *line) error {
+		readers.saw(l.key())
 		if l.Past != nil && len(l.Past.Versions) > 0 {
 			newest = max(newest, l.Past.Versions[0].Revision)
 		}
@@ -138,16 +150,19 @@ func (p *planner) readExport(in *bufio.Reader) (err error) {
 		case l.Deleted:
 			isDeleted[string(key)] = true
 		default:
-			p.want(key, l.value())
+			p.want(key, l.value(), l.isLeased)
 		}
 		return nil
 	}
 	var origin export.Origin
 	if title, _ := in.Peek(len(export.Title)); string(title) == export.Title {
 		origin, err = p.readSigned(in, take)
-	} else if origin, err = readLines(in, take); origin.Union == p.charter().Union().String() {
-		// Lines do not say what their reader was allowed to see. But a record that is older than the file, and not in it, was hidden.
-		p.mayLack = func(r *gateway.Record) bool { return r.Created <= newest && !isDeleted[string(r.Key())] }
+	} else if origin, err = readLines(in, take); origin.ID != "" { // it was exported, and not written by hand
+		isOwn := origin.Union == p.charter().Union().String()
+		p.mayLack = func(r *gateway.Record) bool {
+			isOlder := isOwn && r.Created <= newest // and so would be in the file, unless its line was taken out
+			return !isDeleted[string(r.Key())] && (isOlder || !strings.HasPrefix(origin.ID, archivesID) && readers.mayLack(r.Key()))
+		}
 	}
 	switch {
 	case err != nil:
@@ -175,8 +190,8 @@ func (p *planner) readSigned(in io.Reader, take func(*line) error) (origin expor
 	return report.Origin, nil
 }
 
-// want takes a record that a key is to hold.
-func (p *planner) want(key, value []byte) {
+// want takes a record that a key is to hold. One that had a lease is not put back, since nothing would ever end it: a lock would stay held.
+func (p *planner) want(key, value []byte, isLeased bool) {
 	now, exists := p.unmatched[string(key)]
 	delete(p.unmatched, string(key))
 	if p.isWanted[string(key)] = true; exists && now.digest == wire.Sum(value) {
@@ -184,7 +199,11 @@ func (p *planner) want(key, value []byte) {
 		return
 	}
 	now.KeyText, now.KeyOther = spell(key)
-	p.add(Change{Record: now.Record, Op: "put", To: gateway.SpellValue(value)})
+	c := Change{Record: now.Record, Op: "put", To: gateway.SpellValue(value)}
+	if isLeased {
+		c.LeftAlone = "it had a lease, and would come back without one"
+	}
+	p.add(c)
 }
 
 // add leaves out the records of leases. To delete one would end its lease early, and leave its keys for ever.
@@ -207,7 +226,7 @@ func (p *planner) add(c Change) {
 // Revert makes a reversal's changes, and notes in each what became of it. It is safe to run again.
 func (g *Gateway) Revert(ctx context.Context, r *Reversal) error {
 	g.Progress.begin("set back", 0, "")
-	return each(ctx, len(r.Changes), g.Parallel, func(ctx context.Context, i int) error {
+	err := each(ctx, len(r.Changes), g.Parallel, func(ctx context.Context, i int) error {
 		c := &r.Changes[i]
 		if c.LeftAlone != "" || ctx.Err() != nil {
 			return context.Cause(ctx)
@@ -218,7 +237,7 @@ func (g *Gateway) Revert(ctx context.Context, r *Reversal) error {
 		case err == nil:
 			c.IsDone = true
 		case is(err, gateway.Conflict) || is(err, gateway.Absent):
-			c.LeftAlone = "it has been written since"
+			c.LeftAlone = writtenSince
 		case is(err, gateway.Denied):
 			c.LeftAlone = problem.Reason
 		default:
@@ -226,6 +245,28 @@ func (g *Gateway) Revert(ctx context.Context, r *Reversal) error {
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return g.checkReverted(ctx, r)
+}
+
+const writtenSince = "it has been written since"
+
+// checkReverted counts a change as done only if its key shows it. A repeated write is told its first outcome, whatever has come since.
+func (g *Gateway) checkReverted(ctx context.Context, r *Reversal) error {
+	all, _, err := g.listAt(ctx, r.prefix, 0)
+	if err != nil {
+		return fmt.Errorf("cannot check the keys: %w", err)
+	}
+	for i := range r.Changes {
+		c := &r.Changes[i]
+		now, exists := all[string(c.Key())]
+		if isRight := exists == (c.Op == "put") && (!exists || now.digest == wire.Sum(c.To.Bytes())); c.IsDone && !isRight {
+			c.IsDone, c.LeftAlone = false, writtenSince
+		}
+	}
+	return nil
 }
 
 // write has an idempotency key, so that a repeat is told the first outcome, and a late one undoes no later delete.

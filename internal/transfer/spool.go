@@ -129,12 +129,12 @@ func (s *spool) takePast(key []byte, p *Past) error {
 		return errors.Join(err, errors.New("the history does not fit a record: split it over several lines"))
 	}
 	isLongRule := func(r charter.Rule) bool {
-		return len(r.Prefix) > keptOfKey && strings.HasPrefix(string(key), r.Prefix)
+		return len(r.Prefix) > export.KeptOfKey && strings.HasPrefix(string(key), r.Prefix)
 	}
-	if len(key) > keptOfKey && slices.ContainsFunc(s.charter().Access(), isLongRule) {
-		return fmt.Errorf("the access rule of the key %q would not guard its history: give it a prefix of at most %d bytes", key, keptOfKey)
+	if len(key) > export.KeptOfKey && slices.ContainsFunc(s.charter().Access(), isLongRule) {
+		return fmt.Errorf("the access rule of the key %q would not guard its history: give it a prefix of at most %d bytes", key, export.KeptOfKey)
 	}
-	return s.add(gateway.Item{Key: pastKey(key, value), Value: value})
+	return s.add(gateway.Item{Key: export.BookkeepingKey(key, value), Value: value})
 }
 
 func (s *spool) add(t gateway.Item) error {

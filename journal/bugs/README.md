@@ -5,6 +5,9 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Lost data (L)
 
+- [bug-evicted-disk-is-never-salvaged.md](bug-evicted-disk-is-never-salvaged.md): a late disk of an evicted server gave no salvage file, and no word.
+- [bug-second-salvage-undoes-a-delete.md](bug-second-salvage-undoes-a-delete.md): an older salvage file brought back a record whose delete a newer file had confirmed.
+- [bug-revert-deletes-hidden-keys.md](bug-revert-deletes-hidden-keys.md): a revert to JSON lines deleted the records that the access rules had hidden from their reader.
 - [bug-stopped-shard-ends-a-lease-elsewhere.md](bug-stopped-shard-ends-a-lease-elsewhere.md): a put with a lease locked that lease's term until another shard had decided.
 - [bug-renewals-stay-on-a-cut-off-gateway.md](bug-renewals-stay-on-a-cut-off-gateway.md): a cut-off gateway held the renewals that another could have made.
 - [bug-overload-ends-renewed-leases.md](bug-overload-ends-renewed-leases.md): renewals were shed like any write, while their leases ran down.
@@ -130,6 +133,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Wrong answers (W)
 
+- [bug-salvage-revives-a-lease.md](bug-salvage-revives-a-lease.md): `salvage apply` repeated a lease's grant, and stopped for good at an import's bookmark.
+- [bug-revert-says-set-back.md](bug-revert-says-set-back.md): a repeated revert took its first outcomes for new ones.
 - [bug-netting-of-a-failed-listing.md](bug-netting-of-a-failed-listing.md): the manual's netting took a failed listing for an empty day, and netted earlier days again.
 - [bug-books-skips-a-book.md](bug-books-skips-a-book.md): `--books`, `--sum` and parts that are not whole exited with 3, though they lacked keys.
 - [bug-batch-receipt-counts-a-credit-twice.md](bug-batch-receipt-counts-a-credit-twice.md): anyone could repeat a credit in a genuine receipt, and a snapshot could show a forged consent.
@@ -291,6 +296,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Hangs and other broken promises (H)
 
+- [bug-revert-revives-a-lock.md](bug-revert-revives-a-lock.md): a revert put a released lock's key back with no lease.
 - [bug-slow-blocks-stop-the-council.md](bug-slow-blocks-stop-the-council.md): invalid blocks that were slow to check made honest rounds fail.
 - [bug-refused-listings-wedge-the-gateway.md](bug-refused-listings-wedge-the-gateway.md): a refused listing gave back memory that it never had.
 - [bug-gateway-refuses-all-after-an-overload.md](bug-gateway-refuses-all-after-an-overload.md): an estimate that only answers lower kept an idle gateway shut.

@@ -18,12 +18,13 @@ import (
 // A Verdict says what became of a key's last lost write.
 type Verdict string
 
-// The verdicts. All but the first three need a person.
+// The verdicts. All but the first four need a person.
 const (
 	Repeated    Verdict = "repeated"
 	Served      Verdict = "served"      // the key has that value already, or a later one that the recovery kept
 	NoEffect    Verdict = "no effect"   // the server had run the key's requests, and none changed it
-	Conflict    Verdict = "conflict"    // the key has changed since the base
+	Lease       Verdict = "lease"       // a lost lease stays ended, since gateways have deleted its keys
+	Conflict    Verdict = "conflict"    // the key has changed since the base, or another file has settled it
 	Add         Verdict = "add"         // an add was lost
 	Transaction Verdict = "transaction" // a part of a transaction was lost
 	Doubtful    Verdict = "doubtful"    // the server had not run the request, which may have been refused, or been a repeat
@@ -31,7 +32,9 @@ const (
 )
 
 // NeedsPerson reports whether somebody must decide what the key should hold.
-func (v Verdict) NeedsPerson() bool { return v != Repeated && v != Served && v != NoEffect }
+func (v Verdict) NeedsPerson() bool {
+	return v != Repeated && v != Served && v != NoEffect && v != Lease
+}
 
 // An Outcome is a key's last lost write, and its verdict.
 type Outcome struct {
@@ -49,7 +52,7 @@ func Apply(union *charter.Charter, files []*File, call Caller) (outcomes []Outco
 	all := lossesByKey(files)
 	for _, key := range slices.Sorted(maps.Keys(all)) {
 		outcome, err := settle(union, all[key], call)
-		if errors.Is(err, session.ErrDenied) {
+		if errors.Is(err, session.ErrDenied) || errors.Is(err, session.ErrInvalid) { // as for an import's bookmark, which no second run could write either
 			outcome.Verdict = Denied
 		} else if err != nil {
 			return outcomes, fmt.Errorf("key %q: %w", key, err)
@@ -83,6 +86,9 @@ func lossesByKey(files []*File) map[string][]loss {
 }
 
 func settle(union *charter.Charter, losses []loss, call Caller) (Outcome, error) {
+	if last := losses[len(losses)-1]; union.IsLeaseRecord(last.Request.Key) {
+		return Outcome{*last.Lost, Lease}, nil
+	}
 	if i := slices.IndexFunc(losses, func(l loss) bool { return l.Request.Op == reference.Add }); i >= 0 {
 		return nameUnlessServed(losses, Outcome{*losses[i].Lost, Add}, call)
 	}
@@ -134,7 +140,7 @@ func (l loss) repeat(union *charter.Charter, ofKey []loss, call Caller) (Verdict
 	case err != nil:
 		return "", err
 	case now.Exists() == (q.Op == reference.Put) && bytes.Equal(value, l.Value):
-		return Served, nil
+		return l.confirm(union, &now, call)
 	case !l.isFromBeforeRecovery(union, &now):
 		return Conflict, nil
 	case now.Index >= l.Index && l.Version != nil && now.Revision > l.Version.Revision:
@@ -148,6 +154,9 @@ func (l loss) repeat(union *charter.Charter, ofKey []loss, call Caller) (Verdict
 	case l.Version == nil && l.mayHaveBeenDenied(union):
 		return Doubtful, nil
 	}
+	if isMarked, err := l.isMarked(union, call); err != nil || isMarked {
+		return Conflict, err
+	}
 	op := session.Op{Kind: q.Op, Key: q.Key, Value: l.Value, If: true, Expect: now.Revision}
 	if !now.Exists() {
 		op.Expect += reference.StillAbsent
@@ -156,7 +165,24 @@ func (l loss) repeat(union *charter.Charter, ofKey []loss, call Caller) (Verdict
 	if err != nil || result.Conflict {
 		return Conflict, err
 	}
+	if isMarked, err := l.isMarked(union, call); err != nil || isMarked { // by a firm that runs at the same time
+		return Conflict, err
+	}
 	return Repeated, nil
+}
+
+// confirm settles a key that is as the write left it. If it is so only because it is as it was at the base, it gets a mark.
+func (l loss) confirm(union *charter.Charter, now *reference.Record, call Caller) (Verdict, error) {
+	if now.Index >= l.Index || !l.isFromBeforeRecovery(union, now) || union.IsInBooks(l.Request.Key) {
+		return Served, nil
+	}
+	if err := l.mark(call); err != nil {
+		return "", err
+	}
+	if after, _, err := read(l.Request.Key, call); err != nil || after.Revision != now.Revision { // by a firm that has not seen the mark
+		return Conflict, err
+	}
+	return Served, nil
 }
 
 // clockLag bounds how far a revision is beyond the last time that an entry names.

@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/recovery/ranking"
+	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -29,26 +30,50 @@ const (
 
 // keptIn returns the index through which the copy's ledger is taken to be part of a later era's. It errs low, as the charter does not say which restores took effect.
 func (m *Member) keptIn(era int) uint64 {
-	union, own := m.srv.Checker.Charter().At(era), ranking.Rank{Era: m.provenEra, Point: m.copy.Head()}
+	return keptBy(m.srv.Checker.Charter().At(era), m.shard, m.copy, m.provenEra)
+}
+
+func keptBy(union *charter.Charter, s charter.Shard, c *store.Copy, provenEra int) uint64 {
+	own := ranking.Rank{Era: provenEra, Point: c.Head()}
 	var in uint64
-	for _, proof := range [...][]byte{m.copy.Final().Proof, m.copy.Held().Proof} {
+	for _, proof := range [...][]byte{c.Final().Proof, c.Held().Proof} {
 		if served := ranking.EpochOf(proof); served.Era == own.Era {
 			in = served.Epoch
 		}
 	}
-	if slices.ContainsFunc(ranking.Rivals(union, m.shard, own, in), func(p reference.Point) bool { return !m.copy.Has(p) }) {
+	if slices.ContainsFunc(ranking.Rivals(union, s, own, in), func(p reference.Point) bool { return !c.Has(p) }) {
 		return 0 // the shard has gone on in another branch, and the charter need not show where the two part
 	}
-	return ranking.Kept(union, m.shard, own, in)
+	return ranking.Kept(union, s, own, in)
+}
+
+// hasSurvivorSince reports whether a shard has had a survivor's `recover` after an era. The charter does not have the base of that.
+func hasSurvivorSince(union *charter.Charter, s charter.Shard, era int) bool {
+	for r := union.NewestRecovery(s); r != nil && r.Era > era; r = union.At(r.Era - 1).NewestRecovery(s) {
+		if r.Survivor != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// GivenUp reports whether, by the charter alone, a restore may have given up entries of a copy, and after which. It is given the shard's row.
+func GivenUp(union *charter.Charter, s charter.Shard, c *store.Copy, saved []byte) (kept uint64, isCut bool, err error) {
+	w, err := decodeRow(s, saved)
+	if err != nil {
+		return 0, false, err
+	}
+	if kept = keptBy(union, s, c, w.provenEra); kept < c.Head().Index && hasSurvivorSince(union, s, w.provenEra) {
+		return 0, true, nil
+	}
+	return kept, kept < c.Head().Index, nil
 }
 
 // hasPartedAt reports whether a restore at an index explains why the copy does not fit. If not, any of its writes may be lost.
-// That is so too if it has missed a survivor's `recover`, whose base the charter does not have.
+// That is so too if it has missed a survivor's `recover`.
 func (m *Member) hasPartedAt(kept uint64) bool {
-	for era := m.provenEra + 1; era <= m.epoch.Era; era++ {
-		if r := m.srv.Checker.Charter().Recovery(m.shard, era); r != nil && r.Survivor != 0 {
-			return false
-		}
+	if hasSurvivorSince(m.srv.Checker.Charter().At(m.epoch.Era), m.shard, m.provenEra) {
+		return false
 	}
 	if m.state == Frozen {
 		return kept < m.copy.Head().Index

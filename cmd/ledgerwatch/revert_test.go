@@ -1,0 +1,66 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/session"
+)
+
+func TestRevertDeletesNothingThatTheReaderOfItsLinesCouldNotSee(t *testing.T) {
+	sh, u := unionShell(t)
+	allow := func(reader string) {
+		u.Amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "doc/secret/", Read: []string{reader}, Write: []string{"*"}}}})
+		sh.until("status --json", func(text string) bool { return decode[gateway.Status](sh, text).Version == u.Charter.Version() })
+	}
+	sh.ok("put doc/shared good")
+	sh.ok("put doc/secret/a hidden")
+	allow("f2")
+	sh.ok("export --prefix doc/ --format jsonl --out morning")
+	allow("f1")
+	sh.ok("put doc/shared bad")
+	sh.ok("put doc/new bad")
+	exit, said, _ := sh.try("revert --prefix doc/ --export morning --apply")
+	if got := strings.Fields(sh.ok("list --values")); exit != exitConflict || strings.Join(got, " ") != "doc/secret/a hidden doc/shared good" {
+		t.Errorf("it ends with %d, leaves %q, and says %s", exit, got, said)
+	}
+}
+
+func TestARepeatedRevertNamesTheKeysThatAreBadAgain(t *testing.T) {
+	sh := gatewayShell(t)
+	snapshot := func() uint64 { return decode[gateway.Snapshot](sh, sh.ok("snapshot --json")).Revision }
+	spoil := func() {
+		sh.ok("put p/changed bad")
+		sh.ok("put p/new bad")
+	}
+	sh.ok("put p/changed good")
+	good := snapshot()
+	spoil()
+	line := fmt.Sprintf("revert --prefix p/ --revision %d --as-of %d --apply", good, snapshot())
+	sh.want(0, line, "Set 2 keys back")
+	spoil()
+	if exit, said, _ := sh.try(line); exit != exitConflict || !strings.Contains(said, "Set 0 keys back, and left 2 alone") {
+		t.Errorf("it ends with %d, and says %s", exit, said)
+	}
+}
+
+func TestRevertBringsBackNoKeyThatHadALease(t *testing.T) {
+	sh, u := unionShell(t)
+	lock := session.Leased(client.Action{Kind: client.Put, Key: []byte("jobs/lock")}, 7)
+	if _, err := u.Client("c1").Txn(labtest.Context(t), client.Txn{Then: []client.Action{lock}}); err != nil {
+		t.Fatal(err)
+	}
+	held := decode[gateway.Snapshot](sh, sh.ok("snapshot --json")).Revision
+	sh.ok("export --out signed")
+	sh.ok("delete jobs/lock")
+	for _, source := range []string{fmt.Sprint("--revision ", held), "--export signed"} {
+		if exit, said, _ := sh.try("revert --prefix jobs/ --apply " + source); exit != exitConflict || !strings.Contains(said, "had a lease") || sh.ok("list") != "" {
+			t.Fatalf("with %s it ends with %d, and says %s", source, exit, said)
+		}
+	}
+}
