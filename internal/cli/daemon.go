@@ -7,6 +7,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -66,6 +69,8 @@ const StopPatience = 15 * time.Second
 // Run returns the result of run, which must end with the command's context. If it is still running after patience from then,
 // most likely in a disk that hangs, it is left behind. That is as safe as a crash.
 func (d *Daemon) Run(patience time.Duration, run func() error) error {
+	// Scripts that rotate logs or renew certificates send SIGHUP. A daemon notices both by itself, so it drops the signal.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
 	ended := make(chan error, 1)
 	go func() { ended <- d.profiled(run) }()
 	select {

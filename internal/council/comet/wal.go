@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"reflect"
 
@@ -36,7 +37,7 @@ func mendWAL(file string, height int64) (kept bool, err error) {
 	if kept {
 		err = rest.Close()
 	}
-	if err := errors.Join(err, wal.Group().Head.Close()); err != nil {
+	if err := errors.Join(err, closeHead(wal)); err != nil {
 		return false, err
 	}
 	if !kept {
@@ -56,7 +57,14 @@ func releaseWAL(core *consensus.State) error {
 	if wal.IsRunning() { // the library has panicked while it started
 		_ = wal.Stop() // which fails only if it has stopped
 	}
-	return wal.Group().Head.Close()
+	return closeHead(wal)
+}
+
+// closeHead closes a log's newest file. The library closes the channel on which that hears of SIGHUP, but leaves it registered, so the next one would panic.
+func closeHead(wal *consensus.BaseWAL) error {
+	head := wal.Group().Head
+	signal.Stop(*(*chan os.Signal)(reflect.ValueOf(head).Elem().FieldByName("hupc").Addr().UnsafePointer()))
+	return head.Close()
 }
 
 func appendWAL(file string, record consensus.WALMessage) error {
@@ -64,7 +72,7 @@ func appendWAL(file string, record consensus.WALMessage) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(wal.WriteSync(record), wal.Group().Head.Close())
+	return errors.Join(wal.WriteSync(record), closeHead(wal))
 }
 
 // cutTornTail drops a record that a crash left half written. The library would rewrite the whole
