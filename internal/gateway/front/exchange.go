@@ -54,9 +54,14 @@ func metered(next http.Handler) http.Handler {
 		e.held = e.account.Claim()
 		e.account.Begin()
 		defer e.end()
-		if e.hold(share.CallBytes) {
+		switch {
+		case hasTwoFramings(conn, r):
+			h.Set("Connection", "close")
+			e.body = http.NoBody // nobody knows where it ends
+			SendProblem(e, errFraming)
+		case e.hold(share.CallBytes):
 			next.ServeHTTP(e, r)
-		} else {
+		default:
 			SendProblem(e, ErrCrowded)
 		}
 	})

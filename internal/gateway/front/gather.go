@@ -14,6 +14,13 @@ var gatherers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 2*sm
 type gathering struct {
 	net.Conn
 	gathered *bufio.Writer // while an answer is being written
+	framing  framing
+}
+
+func (g *gathering) Read(b []byte) (int, error) {
+	n, err := g.Conn.Read(b)
+	g.framing.scan(b[:n])
+	return n, err
 }
 
 func (g *gathering) Write(b []byte) (int, error) {

@@ -1,0 +1,16 @@
+# A request with two framings was stored with its chunks' marks
+
+> **Current.**
+
+Found by an independent, model-run test: `two-framings-accepted`.
+
+**How it showed.** A PUT of HTTP/1.0 with `Transfer-Encoding: chunked` and a `Content-Length` got 200, and its value had the chunks' sizes in it. HTTP/1.1 took both headers too, and kept the connection.
+
+**Cause.** net/http deletes one of the headers before any handler sees the request.
+
+**Mend.** A connection that has left the fast lane looks at the lines that it reads. After a faulty head, a request that is chunked or of HTTP/1.0 gets 400, and the connection is closed.
+Judging heads in the lane would have covered only a connection's first such request.
+
+**Cost.** Those connections' bytes are searched for ends of lines. A value that holds such a head can have a chunked or old request on its connection refused, with no effect.
+
+**Test.** `TestARequestWithTwoFramingsIsRefusedAndEndsItsConnection`.
