@@ -76,3 +76,18 @@ func TestAGatewayThatWakesAppliesNoOldWrite(t *testing.T) {
 	eventually(t, "it takes writes again", servesAgain)
 	door{t, other}.holds("k", "new")
 }
+
+func TestWithPackageFailoverAWriteGoesOnWhenItsGatewayWakes(t *testing.T) {
+	t.Parallel()
+	u, _ := serving(t, 1)
+	var days atomic.Int64
+	cfg := u.config(t, "c5")
+	cfg.Now = func() time.Time { return time.Now().AddDate(0, 0, int(days.Load())) }
+	c := failingOver(t, open(t, cfg).EtcdAddress())
+	for range 3 {
+		if _, err := c.Put(labtest.Context(t), "k", "v"); err != nil {
+			t.Fatal(err)
+		}
+		days.Add(1)
+	}
+}
