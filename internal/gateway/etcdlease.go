@@ -93,6 +93,11 @@ type expirysWriter struct {
 }
 
 func (w expirysWriter) Commit(txn client.Txn) (*client.TxnResult, error) {
+	if log := w.cfg.AccessLog; log != nil && !log.IsFull() {
+		line := &accesslog.Line{Time: time.Now().UTC(), Call: "lease expiry", Outcome: string(sent)}
+		addWrittenKeys(line, txn.Then)
+		_ = log.Await(line) // a lease ends on time even so, and the line waits in memory
+	}
 	result, err := w.client.Txn(w.ctx, txn)
 	hasWritten := err == nil && result.Branch == client.Then
 	if log := w.cfg.AccessLog; log != nil && (hasWritten || errors.Is(err, client.ErrUnknown)) {

@@ -25,7 +25,7 @@ func (l *lookout) handicap(writes bool) string {
 		return noTime
 	case l.receipts.stalledFor() > diskPatience:
 		return diskHangs
-	case l.accessLog.IsFull():
+	case l.accessLog.Fault() != "":
 		return "this gateway cannot write its access log"
 	}
 	return ""

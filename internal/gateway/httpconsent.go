@@ -29,9 +29,6 @@ func (g *Gateway) serveConsent(w http.ResponseWriter, r *http.Request) *Problem 
 	if problem == nil {
 		problem = cmp.Or(checkTxn(&txn), g.permitTxn(w, &txn))
 	}
-	if problem == nil && g.cfg.AccessLog.IsFull() {
-		problem = errLogIsFull
-	}
 	if problem != nil {
 		return problem
 	}
@@ -41,7 +38,9 @@ func (g *Gateway) serveConsent(w http.ResponseWriter, r *http.Request) *Problem 
 	if err != nil {
 		return explainTxn(&txn, err)
 	}
-	g.logConsent(front.Account(w), &txn)
+	if problem := g.logConsent(front.Account(w), &txn); problem != nil {
+		return problem
+	}
 	return sendJSON(w, ConsentAnswer{given, given.Expires().UTC()})
 }
 

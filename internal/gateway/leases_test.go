@@ -178,7 +178,7 @@ func TestAPolicyJudgesLeasesAndTheLogNamesThem(t *testing.T) {
 	must(p.etcd.Revoke(ctx, own))
 	eventually(t, "the log has them", func() bool {
 		log := string(must(os.ReadFile(p.log)))
-		return strings.Contains(log, `"lease grant"`) && strings.Contains(log, `"lease revoke"`) && strings.Count(log, `"own/k"`) == 2
+		return strings.Contains(log, `"lease grant"`) && strings.Contains(log, `"lease revoke"`) && strings.Count(log, `"own/k"`) == 4
 	})
 }
 

@@ -168,14 +168,21 @@ func TestTheAccessLogNamesTheCallerOfEachWrite(t *testing.T) {
 	p := newProgram(t, u, `"read": [""], "write": ["k"], "may": ["status"]`)
 	must(0, os.Remove(p.log))
 	must(0, os.Mkdir(p.log, 0o700)) // so that nothing can be written for a while
-	put := must(p.etcd.Put(t.Context(), "k\n1", "v"))
+	p.want(503, "PUT /v1/kv/k0 v")
 	eventually(t, "the status warns", func() bool { return strings.Contains(p.ask("GET /v1/status").body, "access log") })
+	p.want(404, "GET /v1/kv/k0")
 	must(0, os.Remove(p.log))
+	eventually(t, "it takes writes again", func() bool { return p.Handicap() == "" })
+	put := must(p.etcd.Put(t.Context(), "k\n1", "v"))
+	if text := string(must(os.ReadFile(p.log))); !strings.Contains(text, `"k\n1"`) {
+		t.Errorf("a write is answered before the log names it: %s", text)
+	}
 	var txn gateway.TxnAnswer
 	must(0, json.Unmarshal([]byte(p.ask(`POST /v1/txn {"then": [{"get": "l"}, {"put": "k2", "value": "v"}, {"delete": "k3"}]}`).body), &txn))
 	p.want(403, "DELETE /v1/kv/l")
 	want := []string{
-		fmt.Sprintf(`%s put ["k\n1"] ok %d`, p.name, put.Header.Revision), fmt.Sprintf(`%s txn ["k2" "k3"] ok %d`, p.name, txn.Revision), p.name + " any [] denied 0",
+		p.name + ` put ["k0"] sent 0`, p.name + ` put ["k\n1"] sent 0`, fmt.Sprintf(`%s put ["k\n1"] ok %d`, p.name, put.Header.Revision),
+		p.name + ` txn ["k2" "k3"] sent 0`, fmt.Sprintf(`%s txn ["k2" "k3"] ok %d`, p.name, txn.Revision), p.name + " any [] denied 0",
 	}
 	var got []string
 	eventually(t, "all lines are written", func() bool {

@@ -17,6 +17,7 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway/lease"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/reference/referencetest"
 )
 
 // renew sends one renewal as etcd's Go client does, but only once.
@@ -34,22 +35,20 @@ func renew(ctx context.Context, c *etcd.Client, id etcd.LeaseID) (ttl int64, err
 
 func TestALeaseIsRenewedWhileAPutWithItWaitsForAStoppedShard(t *testing.T) {
 	t.Parallel()
-	u, g := serving(t, 4)
-	ctx, c, home := labtest.Context(t), dial(t, g, nil), u.Charter.ShardOf([]byte(u.Charter.LeasesOf(0)))
-	key := "k"
-	for u.Charter.ShardOf([]byte(key)) == home {
-		key += "k"
-	}
+	u, _, far := withShardsApart(t)
+	u.AwaitHome()
+	ctx, c, key := labtest.Context(t), dial(t, open(t, u.config(t, "c1")), nil), referencetest.Key(u.Charter, far, "k")
 	id := must(c.Grant(ctx, anHour)).ID
+	must(c.Put(ctx, key, "", etcd.WithLease(id)))
 	var hasLeft atomic.Bool
-	u.Lose(func(_ string, f frame.Frame) bool {
-		if f, ok := f.(*frame.Requests); ok {
-			all := len(f.Calls)
-			f.Calls = slices.DeleteFunc(f.Calls, func(q frame.Call) bool { return q.Shard != home && q.Request.Step != nil })
-			hasLeft.CompareAndSwap(false, len(f.Calls) < all)
-			return len(f.Calls) == 0
+	u.Lose(func(server string, f frame.Frame) bool { // that shard stops when the next put reaches it
+		if members := u.Charter.Home(far); !slices.Contains(members[:], u.Charter.Named(server).ID) {
+			return false
 		}
-		return false
+		if f, ok := f.(*frame.Requests); ok && slices.ContainsFunc(f.Calls, func(q frame.Call) bool { return q.Request.Step != nil && q.Request.Step.Prepare }) {
+			hasLeft.Store(true)
+		}
+		return hasLeft.Load()
 	})
 	defer u.Lose(func(string, frame.Frame) bool { return false })
 	go c.Put(ctx, key, "", etcd.WithLease(id))

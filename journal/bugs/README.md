@@ -133,6 +133,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Wrong answers (W)
 
+- [bug-two-framings-accepted.md](bug-two-framings-accepted.md): a request with two framings was stored with its chunks' marks.
 - [bug-salvage-revives-a-lease.md](bug-salvage-revives-a-lease.md): `salvage apply` repeated a lease's grant, and stopped for good at an import's bookmark.
 - [bug-revert-says-set-back.md](bug-revert-says-set-back.md): a repeated revert took its first outcomes for new ones.
 - [bug-netting-of-a-failed-listing.md](bug-netting-of-a-failed-listing.md): the manual's netting took a failed listing for an empty day, and netted earlier days again.
@@ -212,6 +213,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Accountability and security (A)
 
+- [bug-crash-loses-access-log-lines.md](bug-crash-loses-access-log-lines.md): a crash lost the lines of acknowledged writes.
 - [bug-stale-listing-goes-unproven.md](bug-stale-listing-goes-unproven.md): a claim of another incarnation no longer counts. Open: it is not proven either.
 - [bug-false-salt-denies-a-write.md](bug-false-salt-denies-a-write.md): a history took its salts on one server's word.
 - [bug-receipt-shows-a-hidden-balance.md](bug-receipt-shows-a-hidden-balance.md): receipts, conflicts and counts told a caller what its policy hides.
@@ -266,6 +268,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Crashes (C)
 
+- [bug-sighup-ends-every-process.md](bug-sighup-ends-every-process.md): SIGHUP killed gateways and servers, and made councillors panic.
 - [bug-slow-backup-fills-the-servers-disk.md](bug-slow-backup-fills-the-servers-disk.md): a backup kept every file that was written while it ran.
 - [bug-deleting-records-fills-the-disks.md](bug-deleting-records-fills-the-disks.md): after deletes, the collector copied up to 1 GiB before it freed anything, and all three members exited for good.
 - [bug-c2622-large-gets-commit.md](bug-c2622-large-gets-commit.md): transactions that got too much were made, and took gigabytes.
@@ -296,6 +299,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Hangs and other broken promises (H)
 
+- [bug-failover-fails-when-a-gateway-wakes.md](bug-failover-fails-when-a-gateway-wakes.md): a gateway that woke refused writes in words that no client repeats.
 - [bug-revert-revives-a-lock.md](bug-revert-revives-a-lock.md): a revert put a released lock's key back with no lease.
 - [bug-slow-blocks-stop-the-council.md](bug-slow-blocks-stop-the-council.md): invalid blocks that were slow to check made honest rounds fail.
 - [bug-refused-listings-wedge-the-gateway.md](bug-refused-listings-wedge-the-gateway.md): a refused listing gave back memory that it never had.
