@@ -50,6 +50,11 @@ func (c *Client) StartTransfers(transfers []Transfer, timeout time.Duration, don
 	}
 	deadline := time.Now().Add(min(timeout, session.MaxTimeout))
 	batching.Door{
+		Charter: c.Charter(),
+		Probe: func(key []byte, done func(error)) {
+			timeout := time.Until(deadline) / 2
+			c.hand(started{txn: func() { c.session.Reach(key, timeout, done) }, done: func(_ *Result, err error) { done(err) }}, timeout)
+		},
 		Transact: func(txn Txn, done func(*TxnResult, error)) { c.StartTxn(txn, time.Until(deadline), done) },
 		Get: func(key []byte, done func(*Result, error)) {
 			c.Start(Op{Kind: Get, Key: key}, time.Until(deadline), done)

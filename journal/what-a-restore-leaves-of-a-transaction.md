@@ -21,7 +21,7 @@ So once the lowest key's shard has been recovered, each names a key on every sha
 
 It costs two more items in the trie, for a day, on each further shard of a transaction that has an idempotency key. That was not timed. Transactions without one pay nothing.
 
-A payment that relies on a *record* still applies again if that record is lost: its comparison is then true. `torn` names it.
+A payment that relies on a *record* applied again if that record was lost. [Rules 6](what-stops-a-repeat.md) mend that.
 
 Tests: `TestARepeatAppliesOnNoShardThatHasKeptItsPart`, `TestARepeatPaysOnceThoughItsLowestKeyIsLost`, and the scenario `restore-late-disk`.
 

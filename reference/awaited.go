@@ -69,7 +69,7 @@ func (m *Machine) awaitLocks(t *turn) {
 	if t.outcome.wanted == nil {
 		t.outcome.wanted = map[wire.Hash]Mode{}
 	}
-	meetsCopy := m.recallMemo(t).Cause == CauseConflict
+	meetsCopy := m.recallMemos(t).Cause == CauseConflict
 	for i := range t.stakes {
 		k := &t.stakes[i]
 		if meetsCopy || k.isUnsure || !k.state.Mode.Admits(k.Mode) {

@@ -66,8 +66,10 @@ func (c *Consent) Sign(s charter.Signer) {
 }
 
 // Terms returns the hash of what all attempts at a closed transaction share, whoever sends them: its deciding key, comparisons and actions.
-func (t *Txn) Terms() wire.Hash {
-	return wire.Sum(t.appendTerms(wire.AppendBytes([]byte{'M'}, t.DecidingKey)))
+func (t *Txn) Terms() wire.Hash { return t.termsWith(t.If) }
+
+func (t *Txn) termsWith(comparisons []Comparison) wire.Hash {
+	return wire.Sum(t.appendTerms(wire.AppendBytes([]byte{'M'}, t.DecidingKey), comparisons))
 }
 
 // CheckConsents returns why one of the transaction's consents is not a genuine one for it and its sender, or nil.
@@ -76,11 +78,15 @@ func (t *Txn) CheckConsents(c *charter.Checker) error {
 		return nil
 	}
 	terms, union := t.Terms(), c.Charter()
+	unwaived := terms // the sender adds waivers, after the others have signed
+	if waivers := t.waivers(); len(waivers) > 0 && union.Rules() >= charter.SixthRules {
+		unwaived = t.termsWith(t.If[len(waivers):])
+	}
 	for i := range t.Consents {
 		switch given := &t.Consents[i]; {
 		case !union.Is(given.Client, charter.Client) || !c.Signed(given.Client, keys.ForConsent, given.digest(), given.Signature):
 			return fmt.Errorf("consent %d is not signed by a client of this union", i+1)
-		case given.Terms != terms:
+		case given.Terms != terms && given.Terms != unwaived:
 			return fmt.Errorf("consent %d, by %s, is for another transaction: send the same comparisons and actions, in the same order", i+1, union.Called(given.Client))
 		case given.For != "" && given.For != union.FirmName(union.Member(t.Client).Firm):
 			return fmt.Errorf("consent %d, by %s, lets only the firm %q send the transaction", i+1, union.Called(given.Client), given.For)
@@ -90,7 +96,17 @@ func (t *Txn) CheckConsents(c *charter.Checker) error {
 }
 
 // ErrConsentLapsed says that a consent is of no use any more.
-var ErrConsentLapsed = errors.New("a consent has expired, or is from before a recovery of the deciding shard: ask for a new one")
+var ErrConsentLapsed = errors.New("a consent has expired, or is from before a recovery of the deciding shard: ask for a new one, unless an earlier copy of the transaction has happened")
+
+// CheckConsenters returns an error if a client that has consented is no longer active. Shards heed that from the sixth rules on.
+func (t *Txn) CheckConsenters(c *charter.Charter) error {
+	for i := range t.Consents {
+		if client := t.Consents[i].Client; c.Is(client, charter.Client) && !c.IsActiveClient(client) {
+			return fmt.Errorf("consent %d has lapsed, as %s has been revoked", i+1, c.Called(client))
+		}
+	}
+	return nil
+}
 
 // HasLapsedConsent reports whether some consent does not hold at a revision in an era of the deciding shard.
 func (t *Txn) HasLapsedConsent(at Time, era int) bool {
@@ -131,12 +147,16 @@ func (m *Machine) hasBadConsent(t *Txn) bool {
 	isUntimely := func(c Consent) bool {
 		return c.Expires < m.header.clock || c.Expires.Sub(m.header.clock) > LongestConsent+time.Minute
 	}
-	return slices.ContainsFunc(t.Consents, isUntimely) || t.CheckConsents(m.underTerms) != nil
+	isRevoked := m.terms.Rules() >= charter.SixthRules && t.CheckConsenters(m.terms) != nil
+	return isRevoked || slices.ContainsFunc(t.Consents, isUntimely) || t.CheckConsents(m.underTerms) != nil
 }
 
-// spentKey begins with a number that no firm has, so no idempotency key can name the same memo.
+// noFirm is a number that no firm has.
+const noFirm = math.MaxInt32
+
+// spentKey begins with noFirm, so no idempotency key can name the same memo.
 func (c *Consent) spentKey() wire.Hash {
-	return kindMemo.mark(wire.Sum(c.appendSigned(wire.AppendCount(nil, math.MaxInt32))))
+	return kindMemo.mark(wire.Sum(c.appendSigned(wire.AppendCount(nil, noFirm))))
 }
 
 // spendsConsents reports whether a commit with the turn's verdict uses up consents. One that changes nothing, as for want of funds, leaves them good.
@@ -147,9 +167,11 @@ func (t *turn) spendsConsents() bool {
 }
 
 // lacksConsent reports whether the decider must abort what it would commit at a revision.
+// From the sixth rules on, that goes for a branch that is short too: with a consent that is spent, "short" would deny that it has been paid.
 func (m *Machine) lacksConsent(t *turn, revision uint64) bool {
 	isSpent := func(c Consent) bool { return m.hasMemo(c.spentKey()) }
-	return t.spendsConsents() && (t.Txn.HasLapsedConsent(Time(revision), m.header.era) || slices.ContainsFunc(t.Txn.Consents, isSpent))
+	wouldWrite := t.spendsConsents() || len(t.Txn.Consents) > 0 && t.Refusal().Fault != NoFault && m.terms.Rules() >= charter.SixthRules
+	return wouldWrite && (t.Txn.HasLapsedConsent(Time(revision), m.header.era) || slices.ContainsFunc(t.Txn.Consents, isSpent))
 }
 
 // spendConsents leaves a memo of each. It is dated by the expiry, so it is forgotten only once the clock, which never falls, has passed that.

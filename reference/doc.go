@@ -57,8 +57,8 @@
 //	1 a record      record [mode holders settled [awaited until]: if it is locked]
 //	2 a session     done next swept [latest: if it began under rules 4]
 //	3 a decision    seq fingerprint[8] decision [the rest of the digest[24]: from rules 4 on]
-//	4 a memo        body[16] (decision | 'T' verdict); or 'C', for a consent that is spent
-//	5 the queue     time, and the key of a memo
+//	4 a memo        body[16] (decision | 'T' verdict); or 'C', for a consent that is spent; or a revision, for the mark of a record (marks.go)
+//	5 the queue     time, and the key of a memo ['P': if that is a mark]
 //	6 a transaction verdict proposal [who has voted, or else who shares its doubt[16]: if it is prepared [its era then: at the decider]]
 //	7 unfinished    for each transaction that holds locks: proposal deadline body[32] decided locks bytes
 //	8 an account    salt[16] amount, and for each add under way: proposal (revision - proposal) low high floor (decided | 2 ceiling | 3 next end number)

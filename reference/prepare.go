@@ -44,6 +44,7 @@ func (m *Machine) prepare(t *turn) Status {
 	if m.awaitsBranch(t) {
 		t.refuseLargeGets()
 	}
+	m.refuseLostRecords(t)
 	for _, h := range holds {
 		h.on.holds = append(h.on.holds, h.hold)
 	}
@@ -53,16 +54,15 @@ func (m *Machine) prepare(t *turn) Status {
 	m.lock(t.stakes, u)
 	t.outcome.Prepared = append(t.outcome.Prepared, Preparation{u.Proposal, t.position})
 	t.State, t.Revision = Prepared, u.Proposal
-	m.keepMemo(t)
+	m.keepMemos(t)
 	return OK
 }
 
 // objection returns why the shard votes against a transaction, if it does. A repeat must hear that it is one, and not that
 // it may not replace what it has itself created.
 func (m *Machine) objection(t *turn, isFree bool) Verdict {
-	earlier := m.recallMemo(t)
-	switch memo, keeps := m.memoKey(t); {
-	case keeps && m.recallsBeforeRights(t.Txn.Client) && m.hasMemo(memo):
+	switch earlier := m.recallMemos(t); {
+	case earlier.Cause != CauseNone && m.recallsBeforeRights(t.Txn.Client):
 		return earlier
 	case !t.Txn.IsAllowed(m.terms, t.Txn.Client), t.Txn.CheckBooks(m.terms) != nil, m.hasBadConsent(t.Txn):
 		return Verdict{Cause: CauseDenied}
@@ -244,22 +244,38 @@ func (a *Action) right() charter.Right {
 	return charter.Write
 }
 
-// memoKey returns the key of a transaction's memo, if this shard keeps it: see [Idempotency].
-// Every participant does, so that a shard's part and the memo that stops its repeat are lost only together. Before the fifth rules only one did.
-func (m *Machine) memoKey(t *turn) (key wire.Hash, keeps bool) {
+// memoKeys returns the keys of the transaction's memos that this shard keeps: see [Idempotency].
+//
+// The first is named by the lowest key. Every participant keeps that one, so that a shard's part and the memo that stops its repeat
+// are lost only together. Before the fifth rules only one did. From the sixth on, each key that the caller may write here names one too.
+// So two different requests under one idempotency key cannot both change a key.
+func (m *Machine) memoKeys(t *turn) (keys []wire.Hash) {
 	lowest := t.Txn.LowestKey()
 	if !t.Txn.Idempotency.IsSet() || !t.Txn.HasDecider() && t.stakeOf(lowest) == nil {
-		return key, false
+		return nil
 	}
-	return kindMemo.mark(m.memoName(t.Txn.Client, &t.Txn.Idempotency, lowest)), true
+	at := func(key []byte) wire.Hash { return kindMemo.mark(m.memoName(t.Txn.Client, &t.Txn.Idempotency, key)) }
+	keys = append(keys, at(lowest))
+	for i := range t.stakes {
+		k := &t.stakes[i]
+		if m.terms.Rules() >= charter.SixthRules && k.Mode >= Adding && t.Txn.isGiven(k.Need) && !bytes.Equal(k.Key, lowest) {
+			keys = append(keys, at(k.Key))
+		}
+	}
+	return keys
 }
 
-// recallMemo returns the objection that an earlier use of the idempotency key makes, if any.
-func (m *Machine) recallMemo(t *turn) (earlier Verdict) {
-	key, keeps := m.memoKey(t)
-	if !keeps || len(m.state.get(key)) == 0 {
-		return earlier
+// recallMemos returns the objection that an earlier use of the idempotency key makes, if any.
+func (m *Machine) recallMemos(t *turn) (earlier Verdict) {
+	for _, key := range m.memoKeys(t) {
+		if m.hasMemo(key) {
+			return m.recallMemo(t, key)
+		}
 	}
+	return earlier
+}
+
+func (m *Machine) recallMemo(t *turn, key wire.Hash) (earlier Verdict) {
 	r := wire.NewReader(m.state.get(key))
 	isSame := bytes.Equal(r.Fixed(len(Idempotency{}.Body)), t.Txn.Idempotency.Body[:])
 	if r.Byte() != txnTag { // a write by itself has made it
@@ -276,15 +292,22 @@ func (m *Machine) recallMemo(t *turn) (earlier Verdict) {
 	return earlier
 }
 
-// keepMemo has the memo follow the transaction's state. While that is Prepared, it is a lock on the idempotency key.
-func (m *Machine) keepMemo(t *turn) {
+// keepMemos has the memos follow the transaction's state. While that is Prepared, they are locks on the idempotency key.
+func (m *Machine) keepMemos(t *turn) {
+	keys := m.memoKeys(t)
+	if len(keys) == 0 {
+		return
+	}
 	var buf [trie.MaxValue]byte
-	switch key, keeps := m.memoKey(t); {
-	case !keeps:
-	case t.State == Aborted, t.State == Committed && t.Else && t.Txn.Tentative:
-		m.state.remove(key)
-	default:
-		if m.state.set(key, t.Verdict.append(append(append(buf[:0], t.Txn.Idempotency.Body[:]...), txnTag))); t.State == Committed {
+	memo := t.Verdict.append(append(append(buf[:0], t.Txn.Idempotency.Body[:]...), txnTag))
+	if t.State != Prepared { // if it was prepared under the fifth rules it has locked only the first, and the others may be another's
+		locked := m.state.get(keys[0])
+		keys = slices.DeleteFunc(keys, func(key wire.Hash) bool { return !bytes.Equal(m.state.get(key), locked) })
+	}
+	for _, key := range keys {
+		if t.State == Aborted || t.State == Committed && t.Else && t.Txn.Tentative {
+			m.state.remove(key)
+		} else if m.state.set(key, memo); t.State == Committed {
 			m.queueMemo(key)
 		}
 	}

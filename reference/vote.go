@@ -56,14 +56,17 @@ const (
 	guardedShort // how a Short that IsGuarded is encoded
 
 	Oversized // with it, its branch gets more than MaxValues from the shard. If that is taken, the transaction is too large
+	Lost      // it puts a record of which another shard has a mark (marks.go). If its branch is taken, the transaction is denied
 )
 
 func (f Fault) String() string {
-	return [...]string{"none", "short", "missing", "not a number", "overflow", "forbidden", Oversized: "oversized"}[f]
+	return [...]string{"none", "short", "missing", "not a number", "overflow", "forbidden", Oversized: "oversized", Lost: "lost record"}[f]
 }
 
 // Aborts returns the cause for which a transaction is aborted if its branch has the fault, or CauseNone.
-func (f Fault) Aborts() Cause { return [...]Cause{Forbidden: CauseDenied, Oversized: CauseTooLarge}[f] }
+func (f Fault) Aborts() Cause {
+	return [...]Cause{Forbidden: CauseDenied, Oversized: CauseTooLarge, Lost: CauseDenied}[f]
+}
 
 // A Refusal names the first action of a branch that has a fault. The zero Refusal is none.
 type Refusal struct {
@@ -73,9 +76,13 @@ type Refusal struct {
 	IsGuarded bool
 }
 
-// merge keeps the earlier of two refusals.
+// merge keeps the earlier of two refusals. But a lost record comes first, as a payment that has been made must not be called short.
 func (f *Refusal) merge(other Refusal) {
-	if f.Fault == NoFault || other.Fault != NoFault && other.Action < f.Action {
+	isEarlier := other.Fault != NoFault && other.Action < f.Action
+	if (f.Fault == Lost) != (other.Fault == Lost) {
+		isEarlier = other.Fault == Lost
+	}
+	if f.Fault == NoFault || isEarlier {
 		*f = other
 	}
 }
@@ -120,7 +127,7 @@ func (v *Verdict) read(r *wire.Reader) {
 	v.Revision, v.Else = r.UintBelow(EndOfTime), r.Bool()
 	for i := range v.Refusals {
 		f := &v.Refusals[i]
-		if *f = (Refusal{Fault: Fault(r.UintBelow(uint64(Oversized) + 1)), Action: int(r.UintBelow(maxActions))}); f.Fault == guardedShort {
+		if *f = (Refusal{Fault: Fault(r.UintBelow(uint64(Lost) + 1)), Action: int(r.UintBelow(maxActions))}); f.Fault == guardedShort {
 			f.Fault, f.IsGuarded = Short, true
 		}
 	}

@@ -21,7 +21,7 @@ func termsFlags(f *pflag.FlagSet, t *lab.Terms) {
 	f.IntVar(&t.Sites, "sites", 0, "sites, named site1, site2, …, to which each firm's servers, and the councillors, are dealt in turn (default none)")
 	f.IntVar(&t.Shards, "shards", 0, usage("shards", lab.DefaultShards))
 	f.IntVar(&t.Scatter, "scatter", 0, usage("about how many peers a server shares its shards with", charter.DefaultScatter))
-	f.Uint16Var(&t.Rules, "rules", 0, "the version of the rules that a new union begins with (default the newest). Given the newest, up switches an older union to them")
+	f.Uint16Var(&t.Rules, "rules", 0, "the version of the rules that a new union begins with (default the newest). Given 5 or later, up switches an older union to them")
 	f.IntVar(&t.Clients, "clients", 0, usage("client identities for load, named c1, c2, …", lab.DefaultClients))
 	f.DurationVar(&t.Retention, "retention", 0, usage("how long ledgers are kept", charter.DefaultRetention))
 	f.DurationVar(&t.Patience, "patience", 0, usage("how long a challenger waits before it suspects", charter.DefaultPatience))

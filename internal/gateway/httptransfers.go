@@ -5,10 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
+	"time"
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/internal/gateway/rights"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/session/batching"
 	"quayside.example/ledgerwatch/internal/strictjson"
 )
@@ -45,22 +49,56 @@ type TransferResult struct {
 
 func (g *Gateway) serveTransfers(w http.ResponseWriter, r *http.Request) *Problem {
 	transfers, problem := readTransfers(w, r)
+	isAllForbidden := false
 	if problem == nil {
-		problem = g.permit(front.Account(w), func(c *rights.Caller) error { return g.judgeTransfers(c, transfers) })
+		problem = g.permit(front.Account(w), func(c *rights.Caller) (err error) {
+			isAllForbidden, err = g.judgeTransfers(c, transfers)
+			return err
+		})
 	}
+	if problem != nil {
+		return problem
+	}
+	name, problem := parseIdempotencyKey(r.Header[requestIDHeader])
 	if problem != nil {
 		return problem
 	} else if !front.Hold(w, len(transfers)*transferBytes) {
 		return front.ErrCrowded
 	}
 	ended := make(chan []batching.Outcome, 1)
-	g.webCall(w, r).forTransfers().Start(transfers, func(outcomes []batching.Outcome) { ended <- outcomes })
+	g.webCall(w, r).forTransfers(name).Start(transfers, func(outcomes []batching.Outcome) { ended <- outcomes })
 	answer := TransfersAnswer{make([]TransferResult, len(transfers))}
 	for i, o := range <-ended {
 		answer.Results[i] = showTransfer(transfers[i].Record, &o)
 	}
+	if isAllForbidden && !slices.ContainsFunc(answer.Results, func(r TransferResult) bool { return r.Outcome != Denied }) {
+		return Denied.Because("%s", answer.Results[0].Reason)
+	}
+	if failsOver(r) {
+		if problem := answer.forProxy(); problem != nil {
+			return problem
+		}
+	}
 	front.IfCrowded(w, Unknown.Because("the transfers have ended, but the gateway has no room for their answer: send them again"))
 	return sendJSON(w, answer)
+}
+
+// forProxy refuses the whole call if this gateway has made none of it, so that the proxy tries the next, and judges whether all copies were refused.
+// Otherwise no payment may be called refused, since another copy may make it.
+func (a *TransfersAnswer) forProxy() *Problem {
+	refused := slices.IndexFunc(a.Results, func(r TransferResult) bool { return r.Outcome == Refused })
+	hasOutcome := func(r TransferResult) bool {
+		return r.Outcome != Refused && r.Outcome != Invalid && r.Outcome != Denied
+	}
+	if refused >= 0 && !slices.ContainsFunc(a.Results, hasOutcome) {
+		return Refused.Because("%s", a.Results[refused].Reason)
+	}
+	for i := range a.Results {
+		if r := &a.Results[i]; r.Outcome == Refused {
+			r.Outcome, r.Reason = Unknown, "outcome unknown, as a proxy may have sent this call to another gateway too. This one says: "+r.Reason
+		}
+	}
+	return nil
 }
 
 func readTransfers(w http.ResponseWriter, r *http.Request) ([]client.Transfer, *Problem) {
@@ -91,31 +129,78 @@ func readTransfers(w http.ResponseWriter, r *http.Request) ([]client.Transfer, *
 	return transfers, nil
 }
 
-// judgeTransfers judges each as the transaction that it would be alone.
-func (g *Gateway) judgeTransfers(c *rights.Caller, transfers []client.Transfer) (err error) {
-	for i := range transfers {
-		txn := batching.Alone(&transfers[i])
-		err = cmp.Or(err, g.judgeTxn(c, &txn), c.Do(&client.Op{Kind: client.Get, Key: []byte(transfers[i].Record)}))
+// judgeTransfer judges it as the transaction that it would be alone.
+func (g *Gateway) judgeTransfer(c *rights.Caller, t *client.Transfer) error {
+	return cmp.Or(g.judgeTxn(c, new(batching.Alone(t))), judgeRecord(c, []byte(t.Record)))
+}
+
+func judgeRecord(c *rights.Caller, record []byte) error {
+	return c.Do(&client.Op{Kind: client.Get, Key: record})
+}
+
+// judgeTransfers denies only a call that could neither make any of its transfers, nor tell whether an earlier one has.
+func (g *Gateway) judgeTransfers(c *rights.Caller, transfers []client.Transfer) (isAllForbidden bool, err error) {
+	if slices.ContainsFunc(transfers, func(t client.Transfer) bool { return g.judgeTransfer(c, &t) == nil }) {
+		return false, nil
 	}
-	return err
+	if slices.ContainsFunc(transfers, func(t client.Transfer) bool { return judgeRecord(c, []byte(t.Record)) == nil }) {
+		return true, nil
+	}
+	return true, g.judgeTransfer(c, &transfers[0])
 }
 
 // A failedCall is a problem, with the client's error that package batching goes by.
 type failedCall struct{ *Problem }
 
 func (f failedCall) Unwrap() error {
-	return map[Outcome]error{Denied: client.ErrDenied, Invalid: client.ErrInvalid}[f.Outcome]
+	switch {
+	case f.Reason == errReused.Reason:
+		return client.ErrReused
+	case f.Outcome == Unknown && strings.Contains(f.Reason, session.MayHaveHappened):
+		return session.ErrMayHaveHappened
+	}
+	return map[Outcome]error{Denied: client.ErrDenied, Invalid: client.ErrInvalid, Unknown: client.ErrUnknown}[f.Outcome]
+}
+
+func asError(problem *Problem) error {
+	if problem == nil {
+		return nil
+	}
+	return failedCall{problem}
 }
 
 func withError[Result any](done func(*Result, error)) func(*Result, *Problem) {
 	return either(func(r *Result) { done(r, nil) }, func(problem *Problem) { done(nil, failedCall{problem}) })
 }
 
-func (c *call) forTransfers() batching.Door {
+// forTransfers takes a proxy's name for the call, if it has one.
+func (c *call) forTransfers(name string) batching.Door {
+	permit := func(judge func(*rights.Caller) error) error { return asError(c.permit(c.caller.Account(), judge)) }
 	return batching.Door{
+		Charter: c.client.Charter(),
+		Name:    name,
+		Claim: func(txn client.Txn, done func(*client.TxnResult, error)) {
+			c.sendTxn(txn, slices.Collect(txn.Keys)[:1], withError(done))
+		},
 		Transact: func(txn client.Txn, done func(*client.TxnResult, error)) { c.startTxn(txn, withError(done)) },
 		Get: func(key []byte, done func(*client.Result, error)) {
-			c.start(client.Op{Kind: client.Get, Key: key}, withError(done))
+			if err := permit(func(caller *rights.Caller) error { return judgeRecord(caller, key) }); err != nil {
+				done(nil, err)
+			} else {
+				c.start(client.Op{Kind: client.Get, Key: key}, withError(done))
+			}
+		},
+		Probe: func(key []byte, done func(error)) {
+			if c.lookout.seemsToServe(key) {
+				done(nil)
+				return
+			}
+			hasty := *c
+			hasty.deadline = c.deadline.Add(-time.Until(c.deadline) / 2)
+			hasty.probeShard(key, func() { done(nil) }, func(problem *Problem) { done(asError(problem)) })
+		},
+		Forbids: func(t *client.Transfer) error {
+			return permit(func(caller *rights.Caller) error { return c.judgeTransfer(caller, t) })
 		},
 	}
 }
@@ -123,9 +208,7 @@ func (c *call) forTransfers() batching.Door {
 func showTransfer(record string, o *batching.Outcome) TransferResult {
 	shown := TransferResult{Record: record, Outcome: OK, Revision: o.Revision, Repeated: o.State == batching.Repeated, Receipt: o.Receipt()}
 	switch failed, hasFailed := errors.AsType[failedCall](o.Err); {
-	case errors.Is(o.Err, batching.ErrRecordHidden):
-		shown.Outcome, shown.Reason = Unknown, o.Err.Error()
-	case hasFailed && failed.Outcome == Unknown:
+	case hasFailed && failed.Outcome == Unknown && !errors.Is(failed, session.ErrMayHaveHappened):
 		shown.Outcome, shown.Reason = Unknown, "outcome unknown; send it again with the same record"
 	case hasFailed:
 		shown.Outcome, shown.Reason = failed.Outcome, failed.Reason
@@ -133,6 +216,11 @@ func showTransfer(record string, o *batching.Outcome) TransferResult {
 		shown.Outcome, shown.Reason = Short, fmt.Sprint("nothing was paid, as ", o.Err)
 	case o.State == batching.Taken:
 		shown.Outcome, shown.Reason = Conflict, "nothing was paid, as the record exists and is not of this payment"
+	case errors.Is(o.Err, client.ErrUnknown):
+		shown.Outcome, shown.Reason = Unknown, o.Err.Error()
+	case o.Err != nil:
+		problem := explain(txnKind, true, o.Err)
+		shown.Outcome, shown.Reason = problem.Outcome, problem.Reason
 	}
 	return shown
 }

@@ -168,7 +168,7 @@ paths:
       parameters:
         - name: Idempotency-Key
           in: header
-          description: As for a record. The shard of the transaction's lowest key remembers it.
+          description: As for a record. It counts for the transaction's lowest key, and each that it may write.
           schema: {type: string, minLength: 1, maxLength: 255}
       requestBody:
         required: true

@@ -242,10 +242,14 @@ func leaseWarnings(c *charter.Charter, servers []client.ServerStatus) []string {
 		"See that %d councillors run, and that these servers reach them.", strings.Join(overdue, ", "), left.Truncate(time.Second), c.LeaseQuorum())}
 }
 
-// rulesWarnings says why no call is served, if that is for the union's rules.
+// rulesWarnings says what the union lacks until it switches to later rules.
 func rulesWarnings(c *charter.Charter) []string {
 	if err := reference.Serves(c.Rules()); err != nil {
 		return []string{fmt.Sprintf("Every call is refused, since %v.", err)}
+	}
+	if c.Rules() < reference.NewestRules {
+		return []string{fmt.Sprintf("The union goes by rules %d, under which a restore can make the repeat of a payment pay twice. "+
+			"Once every firm has upgraded its programs, amend `set-term rules %d`.", c.Rules(), reference.NewestRules)}
 	}
 	return nil
 }

@@ -114,8 +114,8 @@ func (u *Union) up(ctx context.Context, cfg Config) (err error) {
 	if err := u.AwaitServing(ctx); err != nil {
 		return err
 	}
-	if cfg.Rules == reference.NewestRules {
-		if err := u.upgrade(ctx); err != nil {
+	if reference.Serves(int(cfg.Rules)) == nil {
+		if err := u.upgrade(ctx, int(cfg.Rules)); err != nil {
 			return err
 		}
 	}

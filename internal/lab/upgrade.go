@@ -9,15 +9,15 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-// upgrade switches the union to the newest rules, unless it has them, and returns once it serves under them.
-func (u *Union) upgrade(ctx context.Context) error {
-	if u.Charter.Rules() == reference.NewestRules {
+// upgrade switches the union to some rules, unless it has them, and returns once it serves under them.
+func (u *Union) upgrade(ctx context.Context, rules int) error {
+	if u.Charter.Rules() >= rules {
 		return nil
 	}
-	if u.Current(ctx).Rules() < reference.NewestRules {
-		err := u.Amend(ctx, charter.Change{Kind: charter.SetTerm, Name: "rules", Term: fmt.Sprint(reference.NewestRules)})
-		if err != nil && u.Current(ctx).Rules() < reference.NewestRules { // another host's lab may have been first
-			return fmt.Errorf("cannot switch to rules %d: %w", reference.NewestRules, err)
+	if u.Current(ctx).Rules() < rules {
+		err := u.Amend(ctx, charter.Change{Kind: charter.SetTerm, Name: "rules", Term: fmt.Sprint(rules)})
+		if err != nil && u.Current(ctx).Rules() < rules { // another host's lab may have been first
+			return fmt.Errorf("cannot switch to rules %d: %w", rules, err)
 		}
 	}
 	u.Charter = u.observer.Charter()
@@ -27,9 +27,16 @@ func (u *Union) upgrade(ctx context.Context) error {
 	return u.AwaitUpgraded(ctx)
 }
 
-// AwaitUpgraded returns once every gateway on this host has the newest rules, and every shard serves.
+// AwaitUpgraded returns once every gateway on this host has the union's rules, and every shard serves.
 func (u *Union) AwaitUpgraded(ctx context.Context) error {
-	if err := u.AwaitViews(ctx, func(v View) error { return reference.Serves(v.Rules) }); err != nil {
+	rules := u.Current(ctx).Rules()
+	hasRules := func(v View) error {
+		if v.Rules < rules {
+			return fmt.Errorf("a gateway still goes by rules %d", v.Rules)
+		}
+		return reference.Serves(v.Rules)
+	}
+	if err := u.AwaitViews(ctx, hasRules); err != nil {
 		return err
 	}
 	return u.AwaitServing(ctx)

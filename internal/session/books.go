@@ -34,6 +34,14 @@ func (t *Txn) findIssues(c *charter.Charter, mayIssue func(*charter.Book) bool) 
 	}
 }
 
+// findIssuesOf is findIssues for a sender, and those that have consented.
+func (t *Txn) findIssuesOf(c *charter.Charter, sender charter.ID) {
+	t.findIssues(c, func(book *charter.Book) bool {
+		hasIssued := func(given Consent) bool { return c.MayIssue(given.body.Client, book) }
+		return c.MayIssue(sender, book) || slices.ContainsFunc(t.Consents, hasIssued)
+	})
+}
+
 // Issues returns the sums of issues that a transaction would change, if an issuer signed it.
 func (t *Txn) Issues(c *charter.Charter) (keys [][]byte) {
 	balanced := *t
@@ -51,11 +59,8 @@ func (s *Session) StartTxn(txn Txn, timeout time.Duration, done func(*TxnResult,
 		return
 	}
 	c := s.charter()
-	if len(c.Books()) > 0 {
-		txn.findIssues(c, func(book *charter.Book) bool {
-			hasIssued := func(given Consent) bool { return c.MayIssue(given.body.Client, book) }
-			return c.MayIssue(s.signer.Member, book) || slices.ContainsFunc(txn.Consents, hasIssued)
-		})
+	if len(c.Books()) > 0 && !isSumOfIssues(txn.home) { // or an added sum could become its lowest key
+		txn.findIssuesOf(c, s.signer.Member)
 	}
 	if len(txn.issues) == 0 {
 		s.coordinate(txn, timeout, done)
@@ -69,20 +74,43 @@ func (s *Session) StartTxn(txn Txn, timeout time.Duration, done func(*TxnResult,
 }
 
 // openSums puts 0 in each of some sums of issues that is absent, and then carries out the transaction.
+//
+// A put waits for every lock on its key, where the issue's own add would not. So none is made to a sum that is known to be open, and none that fails stops the issue.
+// The shard judges that truly in any case. A restore may lose a sum, so the knowledge holds for one version of the charter.
 func (s *Session) openSums(txn Txn, sums []reference.Action, deadline time.Duration, done func(*TxnResult, error)) {
-	left := deadline - s.host.Now()
+	left, terms := deadline-s.host.Now(), s.charter()
 	if len(sums) == 0 {
-		s.coordinate(txn, left, done)
+		s.coordinate(txn, left, func(r *TxnResult, err error) {
+			for _, a := range txn.issues {
+				if err == nil && !r.Repeated && r.Branch != Short && a.Else == (r.Branch == Else) {
+					s.txns.noteOpen(a.Key, terms)
+				} else if err == nil && r.Fault == reference.Missing {
+					s.txns.noteOpen(a.Key, nil)
+				}
+			}
+			done(r, err)
+		})
 		return
 	}
-	s.Start(Op{Kind: reference.Put, Key: sums[0].Key, Value: []byte("0"), If: true}, left, func(_ *Result, err error) {
-		switch {
-		case err == nil:
-			s.openSums(txn, sums[1:], deadline, done)
-		case errors.Is(err, ErrUnknown): // but the transaction has not left
-			done(nil, fmt.Errorf("%w (the shard that records issues did not answer in time)", ErrRefused))
-		default:
+	if s.txns.openSums[string(sums[0].Key)] == terms {
+		s.openSums(txn, sums[1:], deadline, done)
+		return
+	}
+	s.Start(Op{Kind: reference.Put, Key: sums[0].Key, Value: []byte("0"), If: true}, left/2, func(_ *Result, err error) {
+		if errors.Is(err, ErrOverloaded) {
 			done(nil, err)
+			return
 		}
+		if err == nil {
+			s.txns.noteOpen(sums[0].Key, terms)
+		}
+		s.openSums(txn, sums[1:], deadline, done)
 	})
+}
+
+func (c *coordination) noteOpen(sum []byte, under *charter.Charter) {
+	if c.openSums == nil {
+		c.openSums = map[string]*charter.Charter{}
+	}
+	c.openSums[string(sum)] = under
 }

@@ -32,7 +32,7 @@ func (s *Session) denialOf(q *reference.Request) error {
 // denialOfAttempt returns the error of a transaction that was denied when a shard had some clock. A vote gives no reason, so it works that out.
 func (s *Session) denialOfAttempt(t *reference.Txn, clock reference.Time) error {
 	c := s.charter()
-	switch err := cmp.Or(t.CheckBooks(c), t.CheckConsents(s.checker)); {
+	switch err := cmp.Or(t.CheckBooks(c), t.CheckConsents(s.checker), t.CheckConsenters(c)); {
 	case err != nil:
 		return deniedAs(err)
 	case len(t.Consents) == 0 || !t.IsAllowed(c, s.signer.Member):

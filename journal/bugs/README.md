@@ -136,6 +136,14 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-two-framings-accepted.md](bug-two-framings-accepted.md): a request with two framings was stored with its chunks' marks.
 - [bug-salvage-revives-a-lease.md](bug-salvage-revives-a-lease.md): `salvage apply` repeated a lease's grant, and stopped for good at an import's bookmark.
 - [bug-revert-says-set-back.md](bug-revert-says-set-back.md): a repeated revert took its first outcomes for new ones.
+- [bug-repeated-issue-takes-both-branches.md](bug-repeated-issue-takes-both-branches.md): the tries of one issue stored its idempotency key in different places.
+- [bug-restored-shard-drops-consents.md](bug-restored-shard-drops-consents.md): after a restore, a transaction was rewritten without its consents.
+- [bug-restore-makes-a-repeat-pay-twice.md](bug-restore-makes-a-repeat-pay-twice.md): only the record's shard could stop a repeat.
+- [bug-one-idempotency-key-pays-twice.md](bug-one-idempotency-key-pays-twice.md): an idempotency key counted only for the lowest key.
+- [bug-short-payment-is-paid-behind-nginx.md](bug-short-payment-is-paid-behind-nginx.md): a late copy of a batch paid what was called short.
+- [bug-paid-batch-repeat-is-denied.md](bug-paid-batch-repeat-is-denied.md): a denial was passed on with no look at the record.
+- [bug-paid-consent-repeat-is-denied.md](bug-paid-consent-repeat-is-denied.md): a lapsed or spent consent hid that its payment was made.
+- [bug-revoked-consent-still-counts.md](bug-revoked-consent-still-counts.md): a revoked client's consent passed if it lent no right.
 - [bug-netting-of-a-failed-listing.md](bug-netting-of-a-failed-listing.md): the manual's netting took a failed listing for an empty day, and netted earlier days again.
 - [bug-books-skips-a-book.md](bug-books-skips-a-book.md): `--books`, `--sum` and parts that are not whole exited with 3, though they lacked keys.
 - [bug-batch-receipt-counts-a-credit-twice.md](bug-batch-receipt-counts-a-credit-twice.md): anyone could repeat a credit in a genuine receipt, and a snapshot could show a forged consent.
@@ -301,6 +309,12 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 - [bug-failover-fails-when-a-gateway-wakes.md](bug-failover-fails-when-a-gateway-wakes.md): a gateway that woke refused writes in words that no client repeats.
 - [bug-revert-revives-a-lock.md](bug-revert-revives-a-lock.md): a revert put a released lock's key back with no lease.
+- [bug-one-payment-fails-the-batch.md](bug-one-payment-fails-the-batch.md): a batch was checked and judged as one.
+- [bug-one-stopped-payee-stops-a-batch.md](bug-one-stopped-payee-stops-a-batch.md): payments that shared a transaction shared an outage.
+- [bug-short-payments-starve-a-batch.md](bug-short-payments-starve-a-batch.md): each short payment took two transactions.
+- [bug-batches-stay-on-a-cut-off-gateway.md](bug-batches-stay-on-a-cut-off-gateway.md): a batch that was wholly refused got 200.
+- [bug-one-stalled-issue-stops-all-issues.md](bug-one-stalled-issue-stops-all-issues.md): a hidden put waited for every other issue.
+- [bug-failover-refuses-adds-to-a-waiting-account.md](bug-failover-refuses-adds-to-a-waiting-account.md): a probe waited for a lock.
 - [bug-slow-blocks-stop-the-council.md](bug-slow-blocks-stop-the-council.md): invalid blocks that were slow to check made honest rounds fail.
 - [bug-refused-listings-wedge-the-gateway.md](bug-refused-listings-wedge-the-gateway.md): a refused listing gave back memory that it never had.
 - [bug-gateway-refuses-all-after-an-overload.md](bug-gateway-refuses-all-after-an-overload.md): an estimate that only answers lower kept an idle gateway shut.

@@ -97,7 +97,7 @@ func serve(t *testing.T, c *charter.Charter, held ...gatewaytest.Exhibit) (origi
 
 // silent gives every member an address on loopback where nobody listens, under rules that the program serves.
 func silent(d *charter.Draft) {
-	d.Rules = charter.FifthRules
+	d.Rules = charter.SixthRules
 	for i := range d.Servers {
 		d.Servers[i].Address = fmt.Sprintf("127.1.%d.%d:1", i/250, 1+i%250)
 	}

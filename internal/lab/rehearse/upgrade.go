@@ -13,12 +13,13 @@ import (
 	"strings"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/bank"
 	"quayside.example/ledgerwatch/reference"
 )
 
-// previousCommit has the last programs that lack the newest rules.
+// previousCommit has the last programs that lack rules 5.
 const previousCommit = "63a61d31"
 
 // One firm misses the upgrade. It has two servers, of which one lies under the old rules, and one under the new.
@@ -62,6 +63,7 @@ func Upgrade(ctx context.Context, o Options) (err error) {
 		{"They repeat every payment that they have ever sent.", u.settle},
 		{"They verify the old receipts and the old proof.", u.verifyOld},
 		{"Firm " + absentFirm + " returns amid payments, and repeats its own.", u.bringBack},
+		{"They switch to the newest rules amid payments, and repeat them all.", u.switchAmidPayments},
 		{"Firm f1 tries to go back after the switch.", u.goBackLate},
 		{"A server lies under the new rules.", u.lieLate},
 	})
@@ -133,7 +135,7 @@ func (u *upgrade) startNew(ctx context.Context, absent ...string) error {
 	if err := u.up(ctx, lab.Config{Absent: absent, Rogues: []string{lateLiar}}); err != nil {
 		return err
 	}
-	advice, g := fmt.Sprint("set-term rules ", reference.NewestRules), u.Manifest().Gateways[0]
+	advice, g := fmt.Sprint("set-term rules ", charter.FifthRules), u.Manifest().Gateways[0]
 	if err := u.refused(ctx, advice, u.program, "put", "trade", "EUR 900", "--gateway", g.HTTP); err != nil {
 		return err
 	}
@@ -193,7 +195,7 @@ func (u *upgrade) switchRules(ctx context.Context) error {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, servesWithin)
 	defer cancel()
-	if err := u.amend(ctx, "f1 f2 f3 f4", fmt.Sprint("set-term rules ", reference.NewestRules)); err != nil {
+	if err := u.amend(ctx, "f1 f2 f3 f4", fmt.Sprint("set-term rules ", charter.FifthRules)); err != nil {
 		return err
 	}
 	if err := u.AwaitUpgraded(ctx); err != nil {
@@ -233,10 +235,23 @@ func (u *upgrade) verifyOld(ctx context.Context) error {
 	})
 }
 
-// bringBack starts the absent firm with the charter that it had. It also starts the load by which the rest is judged.
+// bringBack starts the absent firm with the charter that it had.
 func (u *upgrade) bringBack(ctx context.Context) error {
 	load := u.bank.Start(ctx, u.Manifest().Gateways)
 	err := cmp.Or(load.Await(ctx, paymentsInTurn), u.StartAll([]string{lab.CouncillorOf(absentFirm), earlyLiar, lateLiar, lab.GatewayOf(absentFirm)}))
+	if err == nil {
+		err = errors.Join(u.AwaitUpgraded(ctx), load.Await(ctx, paymentsInTurn))
+	}
+	if err := errors.Join(err, load.Stop()); err != nil {
+		return err
+	}
+	return u.settle(ctx)
+}
+
+// switchAmidPayments needs no pause. It also starts the load by which the rest is judged.
+func (u *upgrade) switchAmidPayments(ctx context.Context) error {
+	load := u.bank.Start(ctx, u.Manifest().Gateways)
+	err := cmp.Or(load.Await(ctx, paymentsInTurn), u.amend(ctx, "f1 f2 f3 f4", fmt.Sprint("set-term rules ", reference.NewestRules)))
 	if err == nil {
 		err = errors.Join(u.AwaitUpgraded(ctx), load.Await(ctx, paymentsInTurn))
 	}

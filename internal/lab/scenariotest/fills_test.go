@@ -448,7 +448,7 @@ func TestAFillEndsAtVersionsThatWereLostBeforeARecover(t *testing.T) {
 func TestADrainedServerIsNeededUntilTwoMembersAreWhole(t *testing.T) {
 	play(t, sim.Setting{Retention: 2 * second}, func(s *scene) {
 		isNeeded := func() bool {
-			return new(s.status()).MayNeed(chartertest.Amended(s.Charter(), setTerm("rules", "6")), a)
+			return new(s.status()).MayNeed(chartertest.Amended(s.Charter(), setTerm("rules", fmt.Sprint(reference.NewestRules+1))), a)
 		}
 		s.overwrite("k", 5)
 		s.Tamper(loseWantsOfVersions)

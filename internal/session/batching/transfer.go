@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"quayside.example/ledgerwatch/internal/session"
@@ -45,24 +46,34 @@ func (t *Transfer) Value() []byte {
 	return bytes.TrimSuffix(b.Bytes(), []byte("\n"))
 }
 
-// Check returns why some transfers cannot be sent together, or nil.
+// Check returns why none of some transfers can be sent, or nil. A fault of only some is their own outcome.
 func Check(transfers []Transfer) error {
 	if len(transfers) == 0 {
 		return fmt.Errorf("%w: there are no transfers", session.ErrInvalid)
 	} else if len(transfers) > MaxTransfers {
 		return fmt.Errorf("%w: a call may have %d transfers", session.ErrTooLarge, MaxTransfers)
 	}
-	numbers := make(map[string]int, len(transfers))
-	for i := range transfers {
-		t := &transfers[i]
-		if earlier, isTaken := numbers[t.Record]; isTaken {
-			return fmt.Errorf("%w: transfers %d and %d have the same record, %.100q", session.ErrInvalid, earlier+1, i+1, t.Record)
-		} else if fault := t.fault(); fault != "" {
-			return fmt.Errorf("%w: transfer %d %s", session.ErrInvalid, i+1, fault)
-		}
-		numbers[t.Record] = i
+	if all := faults(transfers); !slices.Contains(all, nil) {
+		return all[0]
 	}
 	return nil
+}
+
+// faults returns why each transfer is invalid, or nil. Of two with one record both are, as nothing says which is meant.
+func faults(transfers []Transfer) []error {
+	all, numbers := make([]error, len(transfers)), make(map[string]int, len(transfers))
+	for i := range transfers {
+		t := &transfers[i]
+		if fault := t.fault(); fault != "" {
+			all[i] = fmt.Errorf("%w: transfer %d %s", session.ErrInvalid, i+1, fault)
+		} else if earlier, isTaken := numbers[t.Record]; isTaken {
+			all[i] = fmt.Errorf("%w: transfers %d and %d have the same record, %.100q", session.ErrInvalid, earlier+1, i+1, t.Record)
+			all[earlier] = all[i]
+		} else {
+			numbers[t.Record] = i
+		}
+	}
+	return all
 }
 
 func (t *Transfer) fault() string {
@@ -84,6 +95,11 @@ func (t *Transfer) fault() string {
 
 // ErrRecordHidden is the outcome of a transfer whose record exists, and may not be read. An earlier call may have made it.
 var ErrRecordHidden = fmt.Errorf("%w (its record exists, so nothing was paid now, but this client may not read whether that is of this payment: do not send it again)", session.ErrStaysUnknown)
+
+// doubtOf returns the outcome of a transfer that this copy of a call has not made, for a reason, though another copy or call may.
+func doubtOf(reason error, doubt string) error {
+	return fmt.Errorf("outcome unknown%.0w: this copy paid nothing (%s), but %s; send it again, or read its record", session.ErrUnknown, reason.Error(), doubt)
+}
 
 // A State is what became of a transfer.
 type State uint8

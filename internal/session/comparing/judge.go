@@ -28,9 +28,19 @@ type Client struct {
 
 // Start carries out any transaction that has passed its Check.
 func (c Client) Start(txn session.Txn, deadline time.Time, done func(*session.TxnResult, error)) {
-	c.start(session.CheckedBy(c.Charter(), txn), deadline, func(r *session.TxnResult, err error) {
+	c.startAtHome(txn, deadline, func(r *session.TxnResult, err error) {
+		if errors.Is(err, session.ErrDenied) {
+			c.confirmDenial(txn, err, deadline, done)
+		} else {
+			done(r, err)
+		}
+	})
+}
+
+func (c Client) startChecked(txn session.Txn, deadline time.Time, done func(*session.TxnResult, error)) {
+	c.startUnlessRevoked(session.CheckedBy(c.Charter(), txn), deadline, func(r *session.TxnResult, err error) {
 		if errors.Is(err, session.ErrCheckAgain) {
-			c.Start(txn, deadline, done)
+			c.startChecked(txn, deadline, done)
 		} else {
 			done(r, err)
 		}
@@ -53,7 +63,7 @@ func (c Client) start(txn session.Txn, deadline time.Time, done func(*session.Tx
 //
 // So a first try reads the keys, and the judge chooses the branch. If that only reads, the transaction happened there. Otherwise the
 // next try takes the branch, on the condition that each compared key is still at the revision that was read, or else reads them again.
-// For a transaction with an idempotency key, see memos.go.
+// For a transaction with an idempotency key, see memos.go. One with consents has no judge, as no try would be what they have signed.
 type judge struct {
 	Client
 	txn      session.Txn
@@ -77,7 +87,7 @@ type judge struct {
 var errChanging = fmt.Errorf("%w (other writers kept changing a key whose value it compares, until the time was up)", session.ErrRefused)
 
 func newJudge(c Client, txn session.Txn, deadline time.Time, done func(*session.TxnResult, error)) *judge {
-	j := &judge{Client: c, txn: txn, deadline: deadline, done: done, lowest: slices.MinFunc(slices.Collect(txn.Keys), bytes.Compare)}
+	j := &judge{Client: c, txn: txn, deadline: deadline, done: done, lowest: txn.Home()}
 	for _, compare := range txn.If {
 		j.mustRead(compare.Key)
 	}

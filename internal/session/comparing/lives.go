@@ -47,6 +47,10 @@ func demandsCreationSince(txn session.Txn, key []byte, at reference.Time) bool {
 
 // judgeVersions is for a transaction that needs a judge only for that. A copy from before the restore has gone without one, and its memo says so.
 func (c Client) judgeVersions(txn session.Txn, deadline time.Time, done func(*session.TxnResult, error)) {
+	if len(txn.Consents) > 0 {
+		c.vetVersions(txn, deadline, done)
+		return
+	}
 	newJudge(c, txn, deadline, func(r *session.TxnResult, err error) {
 		if errors.Is(err, session.ErrReused) {
 			c.Transact(txn, deadline, done)
@@ -54,6 +58,31 @@ func (c Client) judgeVersions(txn session.Txn, deadline time.Time, done func(*se
 			done(r, err)
 		}
 	}).begin()
+}
+
+// vetVersions is for a transaction with consents, which goes to the shards as it was signed, or not at all. It goes if no put can bring
+// a doubted key to a version of the lost life. That is so once the version has leapt, or if it will at the next put, as the key is from before the restore.
+func (c Client) vetVersions(txn session.Txn, deadline time.Time, done func(*session.TxnResult, error)) {
+	var look session.Txn
+	var since []reference.Time
+	for _, compare := range txn.If {
+		if at := doubtsVersionsSince(c.Charter(), txn, compare); at != 0 {
+			look.Then, since = append(look.Then, session.Action{Kind: reference.Get, Key: compare.Key}), append(since, at)
+		}
+	}
+	c.Transact(look, deadline, func(r *session.TxnResult, err error) {
+		if err != nil && !errors.Is(err, session.ErrDenied) {
+			done(nil, err)
+			return
+		}
+		for i, get := range look.Then {
+			if err != nil || !r.Effects[i].Found || r.Effects[i].Version < reference.FirstCountIn(1) && r.Effects[i].Revision >= uint64(since[i]) {
+				done(nil, refuseVersion(txn, fmt.Sprintf("a restore may have lost an earlier key named %q with the same version: have the firms consent to a comparison of its mod_revision", get.Key)))
+				return
+			}
+		}
+		c.Transact(txn, deadline, done)
+	})
 }
 
 // mayBeAnotherLife heeds no restore after the era of the read, as that has not taken effect.

@@ -25,7 +25,7 @@ func (j *judge) withMemo(try session.Txn, branch session.Branch) session.Txn {
 	switch {
 	case j.hasOneMemo:
 		try.IdempotencyBody = append(j.terms[:], byte(branch))
-		return session.Tentative(j.withKeepers(try))
+		return session.Tentative(session.TryOf(&j.txn, j.withKeepers(try)))
 	case try.IdempotencyKey != "" && j.tries > 0:
 		try.IdempotencyKey = fmt.Sprint(wire.Sum([]byte(try.IdempotencyKey)), "\n", j.tries)
 	}

@@ -31,9 +31,9 @@ func isPinned(txn session.Txn, key []byte, by reference.Field) bool {
 	})
 }
 
-// refuseVersion does not say "no effect" of what may be a repeat, since no shard has looked for its memo.
+// refuseVersion does not say "no effect" of what may be a repeat, since no shard has looked for its memo or its record.
 func refuseVersion(txn session.Txn, why string) error {
-	if txn.IdempotencyKey != "" && (session.Writes(txn.Then) || session.Writes(txn.Else)) {
+	if txn.IdempotencyKey != "" && txn.Writes() || len(txn.Consents) > 0 && len(txn.Records()) > 0 {
 		return fmt.Errorf("%w (%s. This copy did nothing, but an earlier one may have applied: read the record first)", session.ErrStaysUnknown, why)
 	}
 	return fmt.Errorf("%w: %s", session.ErrInvalid, why)

@@ -1,0 +1,196 @@
+package gateway_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+)
+
+const recordedPayment = `{%s"if": [{"key": "pay/%[2]s", "create_revision": "0"}], "else": [{"get": "pay/%[2]s"}],
+	"then": [{"add": "acct/a", "by": "-10", "floor": "0"}, {"add": "acct/b", "by": "10"}, {"put": "pay/%[2]s", "value": "paid"}]}`
+
+func underFifthRules(d *charter.Draft) { d.Rules = charter.FifthRules }
+
+// amend returns once the gateway and the shards go by some changes.
+func (d door) amend(u union, changes ...charter.Change) {
+	u.Amend(changes...)
+	eventually(d.T, "the gateway has the amendment", func() bool { return d.status().Version == u.Charter.Version() })
+}
+
+func (d door) consentTo(query, text string) string {
+	var given struct{ Consent string }
+	must(0, json.Unmarshal([]byte(d.want(200, "POST", gateway.ConsentPath+query, text).body), &given))
+	return fmt.Sprintf(`"consents": [%q], `, given.Consent)
+}
+
+// outcomes posts a batch, and lists its outcomes.
+func (d door) outcomes(transfers []string, headers ...string) string {
+	d.Helper()
+	var answer gateway.TransfersAnswer
+	must(0, json.Unmarshal([]byte(d.want(200, "POST", gateway.TransfersPath, `{"transfers": [`+strings.Join(transfers, ",")+`]}`, headers...).body), &answer))
+	var all []string
+	for _, r := range answer.Results {
+		all = append(all, string(r.Outcome))
+	}
+	return strings.Join(all, " ")
+}
+
+func (d door) wantOutcomes(want string, transfers []string, headers ...string) {
+	d.Helper()
+	if got := d.outcomes(transfers, headers...); got != want {
+		d.Errorf("the outcomes are %q, and should be %q", got, want)
+	}
+}
+
+// The book's prefix sorts after its sum of issues, so that is the request's lowest key.
+func TestAnIssueThatNamesItsSumHasOneIdentity(t *testing.T) {
+	t.Parallel()
+	everyone := []string{charter.Everyone}
+	book := charter.Rule{Prefix: "usd/", Balanced: true, Issuers: []string{"f1"}, Read: everyone, Write: everyone}
+	u, g := serving(t, 4, underFifthRules, func(d *charter.Draft) { d.Access = []charter.Rule{book} })
+	d := door{t, g}
+	d.txn("then", `{"then": [{"put": "usd/a", "value": "0"}, {"put": "usd/reserve", "value": "0"}]}`)
+	d.txn("then", `{"then": [{"add": "usd/reserve", "by": "1000"}]}`)
+	const either = `{"if": [{"key": "issued:usd/", "value": "1000"}], "then": [{"add": "usd/a", "by": "500"}], "else": [{"add": "usd/reserve", "by": "-500"}, {"add": "usd/a", "by": "500"}]}`
+	const gets = `{"then": [{"add": "usd/a", "by": "1"}, {"get": "issued:usd/"}]}`
+	revisions := map[string]uint64{}
+	for _, text := range []string{either, gets} {
+		revisions[text] = d.txn("then", text, gateway.IdempotencyHeader, text[:5]).Revision
+		d.repeats(revisions[text], text, text[:5])
+	}
+	d.amend(u, charter.Change{Kind: charter.SetAccess})
+	for text, revision := range revisions {
+		d.repeats(revision, text, text[:5])
+	}
+	d.holds("usd/a", "501")
+}
+
+func TestALateCopyOfABatchPaysNothingThatWasCalledShort(t *testing.T) {
+	t.Parallel()
+	u, d := openAccounts(t, "10")
+	late := door{t, open(t, u.config(t, "c5"))}
+	batch := []string{paying("{t}1", "a", "b", 5), paying("{t}2", "a", "b", 50), paying("3", "c", "b", 1)}
+	d.wantOutcomes("ok short ok", batch, "Ledgerwatch-Request-Id", "one")
+	d.want(200, "PUT", "/v1/kv/acct/a", "100")
+	late.wantOutcomes("ok unknown ok", batch, "Ledgerwatch-Request-Id", "one")
+	d.wantBalances(map[string]string{"a": "100"})
+	late.wantOutcomes("ok ok ok", batch, "Ledgerwatch-Request-Id", "two")
+	d.wantBalances(map[string]string{"a": "50", "b": "66"})
+}
+
+// The first copy has got no further than its first payment, as if its gateway had stalled there.
+func TestACopyOfABatchTakesOverButCallsNothingUnpaid(t *testing.T) {
+	t.Parallel()
+	_, d := openAccounts(t, "10")
+	batch := []string{paying("{t}1", "a", "b", 5), paying("{t}2", "a", "b", 50), paying("{t}3", "a", "b", 1), paying("{t}4", "a", "shut", 1)}
+	d.wantOutcomes("ok", batch[:1], "Ledgerwatch-Request-Id", "one")
+	d.wantOutcomes("ok unknown ok unknown", batch, "Ledgerwatch-Request-Id", "one")
+	d.wantOutcomes("ok short ok denied", batch, "Ledgerwatch-Request-Id", "two")
+}
+
+func TestAPaidPaymentIsNotCalledDeniedOnceItsRightsAreGone(t *testing.T) {
+	t.Parallel()
+	everyone := []string{charter.Everyone}
+	u, g := serving(t, 4, underFifthRules)
+	d := door{t, g}
+	d.openTheDay()
+	paid, fresh := fmt.Sprintf(recordedPayment, "", "1"), fmt.Sprintf(recordedPayment, "", "2")
+	batch := []string{paying("pay/3", "a", "b", 1), paying("pay/4", "a", "b", 1)}
+	d.txn("then", paid)
+	d.wantOutcomes("ok", batch[:1])
+	withRecords := func(records charter.Rule, code int) {
+		records.Prefix = "pay/"
+		d.amend(u, charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "acct/", Read: everyone}, records}})
+		eventually(t, "every shard has the amendment", func() bool {
+			const touch = `{"then": [{"add": "acct/a", "by": "0"}]}`
+			return d.send("POST", gateway.TxnPath, strings.NewReader(touch)).code == 403
+		})
+		d.want(code, "POST", gateway.TxnPath, paid)
+	}
+	withRecords(charter.Rule{Read: everyone}, 200)
+	d.txn("else", paid)
+	d.want(403, "POST", gateway.TxnPath, fresh)
+	d.wantOutcomes("ok denied", batch)
+
+	u.Amend(charter.Change{Kind: charter.RevokeClient, Name: "c1"})
+	eventually(t, "the gateway is revoked", func() bool { return strings.Contains(d.send("GET", "/v1/kv/day", nil).body, "revoked") })
+	d.want(504, "POST", gateway.TxnPath, paid)
+	d.wantOutcomes("unknown unknown", batch)
+}
+
+func TestARepeatTakesElseThoughItsConsentHasLapsed(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 4, underFifthRules)
+	d, f2 := door{t, g}, door{t, open(t, u.config(t, "c2"))}
+	d.openTheDay()
+	consented := func(record, query string) string {
+		return fmt.Sprintf(recordedPayment, f2.consentTo(query, fmt.Sprintf(recordedPayment, "", record)), record)
+	}
+	paid, unpaid, keyed := consented("1", ""), consented("2", ""), consented("3", "")
+	d.txn("then", paid)
+	first := d.txn("then", keyed, gateway.IdempotencyHeader, "three")
+	d.txn("else", consented("1", "?life=1ns"))
+	d.want(403, "POST", gateway.TxnPath, consented("2", "?life=1ns"))
+
+	d.amend(u, charter.Change{Kind: charter.RevokeClient, Name: "c2"})
+	d.txn("else", paid)
+	d.repeats(first.Revision, keyed, "three")
+	d.want(403, "POST", gateway.TxnPath, unpaid)
+	d.want(403, "POST", gateway.TxnPath, unpaid, gateway.IdempotencyHeader, "two")
+	d.holds("acct/a", "80")
+}
+
+func TestARecordThatWasDeletedOnPurposeServesAgainAfterARecovery(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 2)
+	d, record := door{t, g}, "1"
+	for u.Charter.ShardOf([]byte("pay/"+record)) == u.Charter.ShardOf([]byte("acct/a")) {
+		record += "1"
+	}
+	payment := fmt.Sprintf(recordedPayment, "", record)
+	d.openTheDay()
+	d.txn("then", payment)
+	u.AwaitHome()
+	old := must(u.Client("c2").Delete(labtest.Context(t), []byte("pay/"+record))).Signed().Epoch
+	d.amend(u, charter.Change{Kind: charter.Recover, Shard: old.Shard, Epoch: old.Number, Term: time.Now().UTC().Format(time.RFC3339), Name: u.Charter.Called(old.Leader())})
+	d.txn("then", fmt.Sprintf(recordedPayment, "", record+"-other"))
+	d.txn("then", payment)
+	d.txn("else", payment)
+	d.holds("acct/a", "70")
+}
+
+func TestOnlyTheFaultyPaymentsOfABatchFail(t *testing.T) {
+	t.Parallel()
+	u, d := openAccounts(t, "100")
+	d.wantOutcomes("ok invalid invalid invalid invalid ok", []string{
+		paying("1", "a", "b", 1), paying("2", "a", "a", 1), paying("3", "a", "b", 0), paying("4", "a", "b", 1), paying("4", "a", "c", 1), paying("5", "a", "b", 1),
+	})
+	payer := newProgram(t, u, `"read": ["acct/a", "pay/"], "add": ["acct/a", "acct/b"], "create": ["pay/"]`)
+	d.wantOutcomes("ok", []string{paying("pay/old", "a", "c", 1)})
+	var answer gateway.TransfersAnswer
+	batch := []string{paying("pay/1", "a", "b", 1), paying("pay/2", "a", "c", 1), paying("pay/old", "a", "c", 1), paying("1", "a", "b", 1)}
+	must(0, json.Unmarshal([]byte(payer.ask(`POST /v1/transfers {"transfers": [`+strings.Join(batch, ",")+`]}`).body), &answer))
+	for i, want := range []gateway.Outcome{gateway.OK, gateway.Denied, gateway.OK, gateway.Unknown} {
+		if got := answer.Results[i]; got.Outcome != want || want != gateway.OK && len(got.Receipt) > 0 {
+			t.Errorf("payment %d gets %s (%s), and should get %s", i+1, got.Outcome, got.Reason, want)
+		}
+	}
+	d.wantBalances(map[string]string{"a": "96"})
+}
+
+func TestAProxyIsSentOnWithABatchThatIsRefused(t *testing.T) {
+	t.Parallel()
+	u, sound := openAccounts(t, "10")
+	cfg, cut := u.severable(t, "c5")
+	cut(u.Charter.Servers())
+	cfg.Timeout = time.Second
+	batch := []string{paying("1", "a", "b", 1), paying("2", "c", "b", 1)}
+	door{t, open(t, cfg)}.want(503, "POST", gateway.TransfersPath, `{"transfers": [`+strings.Join(batch, ",")+`]}`, "Ledgerwatch-Request-Id", "one")
+	sound.wantOutcomes("ok ok", batch, "Ledgerwatch-Request-Id", "one")
+}

@@ -1,0 +1,110 @@
+package batching
+
+import (
+	"errors"
+	"fmt"
+
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A proxy may send one call to several doors, and a copy may arrive after the caller has had another's answer. The records keep a payment from
+// being made twice. But "short" and "denied" leave no record, so a late copy would pay what the caller takes for unpaid.
+//
+// So for each payer the copies agree by two idempotency keys, which are stored with its first record. Each copy first claims `begun`,
+// and the one that gets it goes ahead. The other key decides between two cases, by whoever claims it first:
+//
+//   - Before the first copy says "not paid", it claims that key as `closed`. No other copy then pays anything.
+//   - Before any other copy pays, it claims that key as `shared`. All may then pay, and none says "not paid".
+//
+// A call therefore survives the death of its first door, and a call with one copy loses no outcome.
+
+// A claim is a step that only leaves a memo.
+type claim struct{ key, body string }
+
+var begun, closed, shared = claim{"begun", "begun"}, claim{"ended", "closed"}, claim{"ended", "shared"}
+
+var errClosed = doubtOf(errors.New("it was not sent"), "a proxy has sent this call to another gateway too, which has ended it")
+
+func (p *payer) claim(c claim, done func(*session.TxnResult, error)) {
+	p.Claim(session.Txn{
+		If:              []session.Compare{{Key: p.claimAt, Relation: reference.Less}}, // which never holds
+		Then:            []session.Action{{Kind: reference.Put, Key: p.claimAt}},       // only a write has an idempotency key
+		IdempotencyKey:  wire.Sum([]byte(c.key + " " + p.Name)).String(),
+		IdempotencyBody: []byte(c.body),
+	}, done)
+}
+
+func (p *payer) begin() {
+	if p.Name == "" {
+		p.payReachable()
+	} else {
+		p.claimFrom(0)
+	}
+}
+
+// claimFrom claims `begun` at the first record that the firm may put, from some transfer on. If there is none, no copy can pay.
+func (p *payer) claimFrom(i int) {
+	if i == len(p.all) {
+		p.claimAt = nil
+		p.payReachable()
+		return
+	}
+	p.claimAt = []byte(p.all[i].transfer.Record)
+	p.claim(begun, func(r *session.TxnResult, err error) {
+		switch {
+		case errors.Is(err, session.ErrDenied):
+			p.claimFrom(i + 1)
+		case err != nil:
+			p.refuse(err)
+		case r.Repeated:
+			p.join()
+		default:
+			p.payReachable()
+		}
+	})
+}
+
+// join is for a copy that is not the first.
+func (p *payer) join() {
+	p.claim(shared, func(_ *session.TxnResult, err error) {
+		switch {
+		case errors.Is(err, session.ErrReused):
+			p.all.fail(errClosed)
+			p.lookUpBarred(p.all, p.done)
+		case err != nil:
+			p.refuse(err)
+		default:
+			p.payReachable()
+		}
+	})
+}
+
+// refuse ends a copy that has sent no payment.
+func (p *payer) refuse(why error) {
+	p.all.fail(fmt.Errorf("%w (no payment was sent, as a step before them failed: %s)", session.ErrRefused, why.Error()))
+	p.done()
+}
+
+// finish lets "not paid" stand only if no other copy can pay.
+func (p *payer) finish() {
+	var unpaid batch
+	for _, o := range p.all {
+		if o.State == Short || errors.Is(o.Err, session.ErrDenied) {
+			unpaid = append(unpaid, o)
+		}
+	}
+	if p.claimAt == nil || len(unpaid) == 0 {
+		p.done()
+		return
+	}
+	p.claim(closed, func(_ *session.TxnResult, err error) {
+		if err != nil {
+			for _, o := range unpaid {
+				o.State, o.Err = Failed, doubtOf(o.Err, "a proxy may have sent this call to another gateway too")
+			}
+		}
+		p.done()
+	})
+}

@@ -1,0 +1,98 @@
+package comparing
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// An ending is told how a transaction has ended.
+type ending = func(*session.TxnResult, error)
+
+// startAtHome fixes the key with which the idempotency key is stored, once for all tries. If the request has two homes, an earlier copy's counts.
+func (c Client) startAtHome(txn session.Txn, deadline time.Time, done ending) {
+	if txn.IdempotencyKey == "" {
+		c.startChecked(txn, deadline, done)
+		return
+	}
+	home, other := txn.Homes(c.Charter(), c.Self)
+	if other == nil {
+		c.startChecked(txn, deadline, done)
+		return
+	}
+	c.findMemo(txn, other, deadline, func(isFound bool, err error) {
+		switch {
+		case err != nil:
+			done(nil, err)
+		case isFound:
+			c.startChecked(session.FiledAt(other, txn), deadline, done)
+		default:
+			c.startChecked(session.FiledAt(home, txn), deadline, done)
+		}
+	})
+}
+
+// findMemo asks whether the request's idempotency key is stored with some key. It changes nothing.
+func (c Client) findMemo(txn session.Txn, home []byte, deadline time.Time, done func(isFound bool, err error)) {
+	look := session.Txn{If: []session.Compare{never(home)}, IdempotencyKey: txn.IdempotencyKey, IdempotencyBody: []byte("look")} // no memo has this body
+	c.Transact(session.Tentative(look), deadline, func(_ *session.TxnResult, err error) {
+		if err == nil || isTurnedDown(err) {
+			done(errors.Is(err, session.ErrReused), nil)
+		} else {
+			done(false, err)
+		}
+	})
+}
+
+// startUnlessRevoked denies a transaction with the consent of a revoked client, which shards do only from rules 6 on. A repeat must still get its outcome.
+func (c Client) startUnlessRevoked(txn session.Txn, deadline time.Time, done ending) {
+	switch denial := txn.CheckConsenters(c.Charter()); {
+	case denial == nil:
+		c.start(txn, deadline, done)
+	case txn.IdempotencyKey == "":
+		done(nil, denial)
+	default:
+		c.findMemo(txn, txn.Home(), deadline, func(isFound bool, err error) {
+			switch {
+			case err != nil:
+				done(nil, err)
+			case isFound:
+				c.start(txn, deadline, done)
+			default:
+				done(nil, denial)
+			}
+		})
+	}
+}
+
+// confirmDenial ends a transaction that has been denied. A caller takes that for "not paid", but a right or a consent may have lapsed since an earlier copy.
+// So if it has records, the denial stands only once they are seen to be absent. If one exists, this is a repeat, and takes the second branch.
+func (c Client) confirmDenial(txn session.Txn, denial error, deadline time.Time, done ending) {
+	var look session.Txn
+	for _, record := range txn.Records() {
+		look.If = append(look.If, session.Compare{Key: record, Target: reference.FieldCreated})
+	}
+	if len(look.If) == 0 || !txn.WasEverAllowed(c.Charter(), c.Self) {
+		done(nil, denial)
+		return
+	}
+	doubt := fmt.Errorf("%w may have happened: have its record read by a firm that may (%s)", session.ErrMayHaveHappened, denial.Error())
+	c.Transact(look, deadline, func(r *session.TxnResult, err error) {
+		switch {
+		case err == nil && r.Branch == session.Then:
+			done(nil, denial)
+		case err != nil || session.Writes(txn.Else):
+			done(nil, doubt)
+		default:
+			c.Transact(session.Txn{If: look.If, Else: txn.Else}, deadline, func(r *session.TxnResult, err error) {
+				if err != nil || r.Branch != session.Else {
+					r, err = nil, doubt
+				}
+				done(r, err)
+			})
+		}
+	})
+}

@@ -1,0 +1,102 @@
+package session
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// Two things tell a repeat from a new transaction: its idempotency key, which is stored with one of its keys, and its records.
+// Both follow from the caller's own request, and no try or added action changes them.
+
+func isSumOfIssues(key []byte) bool { return bytes.HasPrefix(key, []byte(charter.IssuedPrefix)) }
+
+// Homes returns the key with which a sender stores the transaction's idempotency key. That is its lowest, but one that issues passes over the sums of issues.
+// Whether it issues depends on the charter. So if that makes a difference, other is where an earlier copy may have stored it. Otherwise it is nil.
+func (t *Txn) Homes(c *charter.Charter, sender charter.ID) (home, other []byte) {
+	keys := slices.Collect(t.Keys)
+	home = slices.MinFunc(keys, bytes.Compare)
+	if keys = slices.DeleteFunc(keys, isSumOfIssues); !isSumOfIssues(home) || len(keys) == 0 {
+		return home, nil
+	}
+	other = slices.MinFunc(keys, bytes.Compare)
+	balanced := *t
+	if balanced.findIssuesOf(c, sender); len(balanced.issues) > 0 {
+		return other, home
+	}
+	return home, other
+}
+
+// FiledAt returns a transaction whose idempotency key is stored with one of the request's [Txn.Homes], which it must name. Nil leaves that to the shards.
+func FiledAt(home []byte, t Txn) Txn {
+	t.home = home
+	return t
+}
+
+// Home returns the key with which the transaction's idempotency key is stored.
+func (t *Txn) Home() []byte {
+	if t.home != nil {
+		return t.home
+	}
+	return slices.MinFunc(slices.Collect(t.Keys), bytes.Compare)
+}
+
+// TryOf returns a transaction that stands for a request, and so has its home.
+func TryOf(request *Txn, try Txn) Txn { return FiledAt(request.home, try) }
+
+// Records returns the keys that the transaction demands to be absent, and then puts.
+func (t *Txn) Records() (keys [][]byte) {
+	body, _ := t.outline()
+	for _, put := range body.Records() {
+		keys = append(keys, body.Actions[put].Key)
+	}
+	return keys
+}
+
+// WasEverAllowed reports whether some version of the charter has let some client of the sender's firm send the transaction.
+func (t *Txn) WasEverAllowed(c *charter.Charter, sender charter.ID) bool {
+	body, _ := t.outline()
+	firm := c.Member(sender).Firm
+	for version := c.Version(); version >= 0; version-- {
+		then := c.At(version)
+		if slices.ContainsFunc(then.Clients(), func(id charter.ID) bool { return then.Member(id).Firm == firm && body.IsAllowed(then, id) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// CheckConsenters returns a denial if a client that has consented has been revoked since.
+func (t *Txn) CheckConsenters(c *charter.Charter) error {
+	if len(t.Consents) == 0 {
+		return nil
+	}
+	body, _ := t.outline()
+	if err := body.CheckConsenters(c); err != nil {
+		return deniedAs(err)
+	}
+	return nil
+}
+
+// MayHaveHappened begins the reason of each error that is one for the transaction's records, and so perhaps for only some payments of a batch.
+const MayHaveHappened = "this copy did nothing, but an earlier one"
+
+// ErrMayHaveHappened is what those errors wrap.
+var ErrMayHaveHappened = fmt.Errorf("outcome unknown%.0w: %s", ErrStaysUnknown, MayHaveHappened)
+
+// ErrRecordLost ends a transaction whose record is absent, though another of its shards has a part of a payment with that record.
+var ErrRecordLost = fmt.Errorf("%w was paid, and a restore may have lost its record: see `ledgerwatch torn`, and put the record again", ErrMayHaveHappened)
+
+// hasMetMark reports whether a shard has voted that a record is lost.
+func (a *txnAttempt) hasMetMark() bool {
+	return slices.ContainsFunc(a.votes, func(p *participant) bool { return p.first.answer.Result.Vote.Refusals[0].Fault == reference.Lost })
+}
+
+// Waiving returns a transaction that says through which revision the history of one of its records reaches: see [reference.Waiver].
+func Waiving(t Txn, record []byte, revision uint64) Txn {
+	t.waivers = append(slices.Clip(t.waivers), reference.Waiver(record, revision))
+	return t
+}

@@ -1,0 +1,51 @@
+# What stops a repeat
+
+> **Current.**
+
+An independent, model-run test found five ways to pay twice, and four to hear "not paid" of a payment that was or would be made. Each feature had its own idea of what names a request.
+There are now three rules. Only the first needs new rules of the state machine, version 6. The protocol and the disk format stay.
+
+## What stops a repeat lies on every shard that the payment changes
+
+A payment's record lay on one shard. A restore that lost it let the repeat pay again on shards that had lost nothing.
+
+|Option|Result|
+|---|---|
+|The gateway derives an idempotency key from the record|It needs no new rules. But that key counts for one firm, takes the place of the caller's, and remembers a 409 for good|
+|The client searches the payer's history|A version names the transaction's shards, and not its record|
+|A shard with a mark makes the comparison fail|The repeat would take `else`, and find no record there. A batch would send it again for ever|
+|A shard with a mark votes against at once|A record that has survived would no longer give `else`|
+|**A shard with a mark refuses the first branch**|Chosen. It is one more fault, `Lost`, and the votes work as before|
+
+A mark cannot tell a lost record from one that was deleted on purpose. So it counts only if the record's shard has ever been recovered. The client then reads the head of the record's history, and sends the transaction again with a *waiver*:
+a comparison that always holds, and carries that revision. A flag would not do for a transaction with several records. Consents cover their transaction with or without waivers.
+The repeat of a lost record hears "unknown", with the reason. "Paid" would be false where the restore has also lost the credit.
+
+**Cost.** A mark is two items in the trie, for a day. With every record on every shard, a batch of 63 payments to 63 shards would leave 3,969 marks.
+So a write is marked only with the records that are put directly before it, and a batch orders its actions so. That is at most two marks for a payment, and one if its record has the payer's tag.
+Each key that a transaction with an idempotency key may write has an idempotency record too, which is two more items for each.
+
+**Limits.** A union at rules 5 has none of this, and `status` says so. Payments from before the switch have no marks. To use a deleted record again within a day, on a shard that was once recovered, takes the right to read it.
+The model of transactions has no recovery, so it was not changed. The tests of package `reference` and the simulated scenes cover this.
+
+## A request has one identity
+
+The key with which an idempotency key is stored is now worked out once, from the caller's request, and every try has it. See [the repeated issue](bugs/bug-repeated-issue-takes-both-branches.md).
+A transaction with consents is never rewritten. See [the dropped consents](bugs/bug-restored-shard-drops-consents.md).
+
+## "Not paid" is said only when it is known and final
+
+A denial of a transaction with a record stands only once the record is seen to be absent. See [the denied repeat](bugs/bug-paid-batch-repeat-is-denied.md).
+Behind a proxy, a batch says `short` or `denied` only once no other copy of the call can pay:
+
+|Option|Result|
+|---|---|
+|nginx does not repeat a batch|A killed gateway would fail calls, and an installed configuration would stay unsafe|
+|Each of a batch's transactions has an idempotency key|The first guess. But copies split a batch differently once some records exist or a shard stops, and a new shape has no idempotency record|
+|The first copy to claim the call is the only one that pays|Its death would leave every payment unknown|
+|**Two claims**|Chosen. A later copy may take over, unless the first has said "not paid". After a takeover nobody says that|
+
+It costs a call behind nginx one more round trip to one shard for each payer, and another if any payment is short or denied. Calls that come directly pay nothing.
+
+**Still open.** A 403 leaves no idempotency record. So a late copy of a transaction that nginx has repeated can apply if an amendment grants the missing right meanwhile. The same goes for a batch whose firm may put none of a payer's records.
+A gateway's own policy denies `/v1/txn` without looking for the record, and a batch too if the caller may read none of its records.

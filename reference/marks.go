@@ -1,0 +1,118 @@
+package reference
+
+import (
+	"bytes"
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A payment's record is a key that its transaction demands to be absent, and then puts. That stops a repeat, unless a restore loses the record.
+// So from the sixth rules on, each other shard that the payment changes keeps a mark of the record, for as long as a memo.
+// A shard's part of a payment and what stops its repeat are then lost only together.
+//
+// A mark counts only once the record's shard has been recovered, and it refuses only the first branch. So a record that has survived answers as ever.
+// A mark cannot tell a record that was lost from one that was deleted on purpose. The client can, and says so by a [Waiver].
+// That needs no proof: a sender who wants to pay twice can as well name another record.
+
+// Records returns the numbers of the actions that put the transaction's records.
+func (t *Txn) Records() (puts []int) {
+	for i := range t.Actions {
+		a := &t.Actions[i]
+		guards := func(c Comparison) bool { return c.demandsAbsence() && bytes.Equal(c.Key, a.Key) }
+		if a.Op == Put && !a.Else && slices.ContainsFunc(t.If, guards) && !charter.IsLeaseKey(a.Key) {
+			puts = append(puts, i)
+		}
+	}
+	return puts
+}
+
+func (c *Comparison) demandsAbsence() bool {
+	return c.Field <= FieldVersion && (c.Relation == Equal && c.Number == 0 || c.Relation == Less && c.Number == 1)
+}
+
+// Waiver returns a comparison that holds of an absent record. It says that the record's history reaches a revision,
+// so that no payment until then has lost it. Waivers come before all other comparisons.
+func Waiver(record []byte, revision uint64) Comparison {
+	return Comparison{Key: record, Field: FieldCreated, Relation: NotEqual, Number: revision}
+}
+
+// waivers returns the leading comparisons that are waivers. Each follows from a later one, so none changes the branch.
+func (t *Txn) waivers() []Comparison {
+	for i, w := range t.If {
+		implies := func(c Comparison) bool { return c.demandsAbsence() && bytes.Equal(c.Key, w.Key) }
+		if w.Field != FieldCreated || w.Relation != NotEqual || w.Number == 0 || !slices.ContainsFunc(t.If[i:], implies) {
+			return t.If[:i]
+		}
+	}
+	return nil
+}
+
+// markKey begins with a number that no firm has, and no spent consent.
+func markKey(record []byte) wire.Hash {
+	return kindMemo.mark(wire.Sum(append(wire.AppendCount(nil, noFirm-1), record...)))
+}
+
+func (m *Machine) keepsMarks() bool { return m.terms.Rules() >= charter.SixthRules }
+
+// markedAt returns the revision of the payment that has left a mark, or 0.
+func (m *Machine) markedAt(key wire.Hash) uint64 { return wire.NewReader(m.state.get(key)).Uint() }
+
+// refuseLostRecords notes a refusal of the first branch, if this shard has its part of an earlier payment with one of the records.
+func (m *Machine) refuseLostRecords(t *turn) {
+	if !m.keepsMarks() || t.Else || len(t.shards) == 1 {
+		return
+	}
+	for _, put := range t.Txn.Records() {
+		record := t.Txn.Actions[put].Key
+		if t.stakeOf(record) != nil || m.terms.NewestRecovery(t.Txn.shardOf(m.terms, record)) == nil {
+			continue
+		}
+		paidAt := m.markedAt(markKey(record))
+		waives := func(w Comparison) bool { return w.Number >= paidAt && bytes.Equal(w.Key, record) }
+		if paidAt != 0 && !slices.ContainsFunc(t.Txn.waivers(), waives) {
+			t.Refusals[0].merge(Refusal{Fault: Lost, Action: put})
+			return
+		}
+	}
+}
+
+// leaveMarks follows a commit.
+func (m *Machine) leaveMarks(t *turn) {
+	if !m.keepsMarks() || t.Else || len(t.shards) == 1 || t.Refusal().Fault != NoFault {
+		return
+	}
+	for _, put := range t.recordsToMark() {
+		if record := t.Txn.Actions[put].Key; t.stakeOf(record) == nil {
+			key := markKey(record)
+			m.state.set(key, wire.AppendUint(nil, max(t.Revision, m.markedAt(key))))
+			m.queueMemo(key, markTag)
+		}
+	}
+}
+
+// recordsToMark returns the records to which this shard's other writes belong. A write belongs to the records that are put
+// directly before it, or else to all. So a batch leaves on a payee's shard only the marks of that payee's payments.
+func (t *turn) recordsToMark() (puts []int) {
+	records := t.Txn.Records()
+	var run []int
+	for i := range t.Txn.Actions {
+		a := &t.Txn.Actions[i]
+		if slices.Contains(records, i) {
+			run = append(run, i)
+			continue
+		}
+		if a.Op != Get && !a.Else && t.stakeOf(a.Key) != nil && !charter.IsLeaseKey(a.Key) {
+			if len(run) == 0 {
+				return records
+			}
+			puts = append(puts, run...)
+		}
+		run = nil
+	}
+	return puts
+}
+
+// markTag follows the key of a mark in the queue of memos.
+const markTag = 'P'
