@@ -81,7 +81,8 @@ func (c *crook) spoil(f *frame.Requests, r *ruse) *frame.Requests {
 	var calls []frame.Call
 	for _, call := range f.Calls {
 		step := call.Request.Step
-		if step == nil || len(step.Txn.Shards(c.charter)) == 1 && r.Name != embezzler {
+		isFence := step != nil && step.Txn == nil
+		if step == nil || isFence || len(step.Txn.Shards(c.charter)) == 1 && r.Name != embezzler {
 			calls = append(calls, call)
 			continue
 		}
