@@ -61,13 +61,10 @@ func (p *Proposal) Check(c *charter.Checker, present *epoch.Epoch, now time.Time
 	if next.Shard != present.Shard || next.Number != present.Number+1 {
 		return ErrNotNext
 	}
-	err := checkSeats(c.Charter(), &next.Seats)
-	if err != nil {
-		return err
-	}
+	var err error
 	if next.Era == present.Era {
-		err = p.checkClosing(present)
-	} else {
+		err = p.CheckClosing(c.Charter(), present)
+	} else if err = checkSeats(c.Charter(), &next.Seats); err == nil {
 		err = p.checkRecovery(Recovery(c.Charter(), present, now), present)
 	}
 	if err != nil {
@@ -90,7 +87,11 @@ func checkSeats(c *charter.Charter, seats *epoch.Seats) error {
 	return nil
 }
 
-func (p *Proposal) checkClosing(present *epoch.Epoch) error {
+// CheckClosing is [Proposal.Check] for a successor in the same era, less the signatures. A closer proposes nothing that fails it.
+func (p *Proposal) CheckClosing(c *charter.Charter, present *epoch.Epoch) error {
+	if err := checkSeats(c, &p.Next.Seats); err != nil {
+		return err
+	}
 	closers := 0
 	for seat, b := range p.Backers {
 		if b.Closes && present.Seats.Has(p.Next.Seats[seat].Server) {
@@ -100,10 +101,15 @@ func (p *Proposal) checkClosing(present *epoch.Epoch) error {
 	switch {
 	case closers < 2:
 		return errors.New("fewer than two members of the present epoch have signed it")
-	case !mayExtend(present.Base, p.Next.Base) || present.Number == 0 && p.Next.Base != present.Base:
+	case !MayFollow(present, p.Next.Base):
 		return errors.New("its base cannot follow that of the present epoch")
 	}
 	return nil
+}
+
+// MayFollow reports whether the council takes a base for an epoch's successor in the same era. Epoch 0 has no entries, so it ends at its own.
+func MayFollow(present *epoch.Epoch, base reference.Point) bool {
+	return mayExtend(present.Base, base) && (present.Number != 0 || base == present.Base)
 }
 
 func mayExtend(earlier, later reference.Point) bool {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"time"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/closing"
@@ -58,10 +57,13 @@ func (l *log) truncate(now, retention time.Duration, needed func(before uint64) 
 	}
 }
 
-// find returns a process's vouch for an entry from one seal's row, or nil.
-func (l *log) find(number uint64, by chain.Process, s charter.Shard, entry reference.Point) *epoch.SignedVouch {
-	for _, v := range l.vouches(number, s, entry) {
-		if v.By.Seal.Process == by {
+// find returns, from one seal's row, the vouch for an entry by the process in a seat of an epoch, or nil.
+//
+// Attack: a parcel is logged whole, so a leader puts a vouch of another epoch before the one that is acted on. Whoever is shown that one refuses it.
+// Defence: a vouch is found by every field that an excuse, a tail or a closer checks.
+func (l *log) find(number uint64, e *epoch.Epoch, seat int, entry reference.Point) *epoch.SignedVouch {
+	for _, v := range l.vouches(number, e.Shard, entry) {
+		if v.Epoch == e.Number && v.By.Seal.Process == e.Seats[seat] {
 			return v
 		}
 	}

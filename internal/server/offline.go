@@ -114,8 +114,8 @@ type past struct{ *Offline }
 
 func (p past) IsHeirOf(i chain.Incarnation) bool { return p.rows.isHeirOf(i) }
 
-func (p past) Logged(batch uint64, by chain.Process, s charter.Shard, entry reference.Point) *epoch.SignedVouch {
-	return (&log{store: p.store}).find(batch, by, s, entry)
+func (p past) Logged(batch uint64, e *epoch.Epoch, seat int, entry reference.Point) *epoch.SignedVouch {
+	return (&log{store: p.store}).find(batch, e, seat, entry)
 }
 
 // Amendments returns those that the server has learnt, as [charter.Charter.Amend] takes them.

@@ -48,7 +48,7 @@ const MaxTrail = reference.MaxSegment + epoch.Window
 // A Past is what a server's disk knows of its earlier processes. Its methods are those of a [Host].
 type Past interface {
 	IsHeirOf(chain.Incarnation) bool
-	Logged(batch uint64, by chain.Process, s charter.Shard, entry reference.Point) *epoch.SignedVouch
+	Logged(batch uint64, e *epoch.Epoch, seat int, entry reference.Point) *epoch.SignedVouch
 }
 
 // Survey returns the remains of a stopped server's copy, given each ID under which it has run on that disk.
@@ -130,12 +130,12 @@ func tail(past Past, c *store.Copy, e *epoch.Certified, seat int) ranking.Tail {
 // stored returns the vouches that the member in a seat has stored with an entry, or nil unless they are all there.
 func stored(past Past, c *store.Copy, e *epoch.Certified, seat int, p reference.Point) (t ranking.Tail) {
 	note := c.Note(p.Index)
-	vouches := []*epoch.SignedVouch{past.Logged(note.Said, e.Seats[seat], e.Shard, p)}
+	vouches := []*epoch.SignedVouch{past.Logged(note.Said, &e.Epoch, seat, p)}
 	if seat > 0 {
-		vouches = append(vouches, past.Logged(note.Heard, e.Seats[0], e.Shard, p))
+		vouches = append(vouches, past.Logged(note.Heard, &e.Epoch, 0, p))
 	}
 	for _, v := range slices.Backward(vouches) {
-		if v == nil || v.Epoch != e.Number { // the same processes may sit in a later epoch
+		if v == nil {
 			return nil
 		}
 		t = append(t, *v)
