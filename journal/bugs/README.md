@@ -316,6 +316,12 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-one-stalled-issue-stops-all-issues.md](bug-one-stalled-issue-stops-all-issues.md): a hidden put waited for every other issue.
 - [bug-failover-refuses-adds-to-a-waiting-account.md](bug-failover-refuses-adds-to-a-waiting-account.md): a probe waited for a lock.
 - [bug-slow-blocks-stop-the-council.md](bug-slow-blocks-stop-the-council.md): invalid blocks that were slow to check made honest rounds fail.
+- [bug-two-stories-stop-a-shard.md](bug-two-stories-stop-a-shard.md): a rogue kept two honest members from choosing the same line-up.
+- [bug-stale-votes-keep-a-lock.md](bug-stale-votes-keep-a-lock.md): a decider's leader answered inquiries before they were made.
+- [bug-ghost-consents-block-a-failover.md](bug-ghost-consents-block-a-failover.md): a candidate could restart the wait for its own consent.
+- [bug-fresh-pings-stop-shards.md](bug-fresh-pings-stop-shards.md): each ping of a new process restarted every wait.
+- [bug-longer-base-blocks-a-founding.md](bug-longer-base-blocks-a-founding.md): closers signed and proposed a first base that the council refuses.
+- [bug-decoy-vouch-stops-shards.md](bug-decoy-vouch-stops-shards.md): a follower showed a vouch of another epoch, and two followers could never leave a fork.
 - [bug-refused-listings-wedge-the-gateway.md](bug-refused-listings-wedge-the-gateway.md): a refused listing gave back memory that it never had.
 - [bug-gateway-refuses-all-after-an-overload.md](bug-gateway-refuses-all-after-an-overload.md): an estimate that only answers lower kept an idle gateway shut.
 - [bug-split-watermark-stops-shards.md](bug-split-watermark-stops-shards.md): a leader gave a watermark to one follower only, and the two could never close.

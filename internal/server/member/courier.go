@@ -20,7 +20,6 @@ type courier struct {
 	lanes   map[charter.Shard]*lane
 	busy    []*lane               // those with errands
 	open    map[wire.Hash]*errand // those that have been sent, by the request that a receipt will name
-	number  uint64                // of the last errand
 	bytes   int                   // under way
 	probing int                   // likewise, to shards that do not answer
 	hasNews bool                  // an errand has been queued since the last dispatch

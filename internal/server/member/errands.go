@@ -14,7 +14,7 @@ import (
 )
 
 // An errand is a step that a server sends in its own name. The member that gets its result sends the receipt back in another.
-// So the asker needs to know nothing of the other shard's epoch. Its nonce has the shard to send that to, a kind, and a number.
+// So the asker needs to know nothing of the other shard's epoch. Its nonce has the shard to send that to, a kind, and random bytes.
 type errand struct {
 	request  reference.Request
 	isWanted func() bool
@@ -48,6 +48,8 @@ const (
 )
 
 // newErrand returns one that brings a shard some receipts, or none, and hears its vote.
+//
+// Attack: steps are unsigned, so that shard's leader orders the errand in advance, and later answers with the old receipt. Defence: it cannot guess the nonce.
 func (m *Member) newErrand(t *reference.Txn, to charter.Shard, receipts []reference.Receipt, isWanted func() bool, done func(*reply)) *errand {
 	e := &errand{request: t.Ask(m.srv.Self.Server, to, receipts...), isWanted: isWanted, done: done}
 	e.size = replyBytes + e.request.Step.Size()
@@ -58,10 +60,9 @@ func (m *Member) newErrand(t *reference.Txn, to charter.Shard, receipts []refere
 	if back == to { // no plain reply goes from a shard to itself, and any shard will do for the courier
 		back = charter.Shard((int(to) + 1) % m.srv.Checker.Charter().Shards())
 	}
-	m.srv.courier.number++
 	binary.BigEndian.PutUint32(e.request.Nonce[:], uint32(back))
 	e.request.Nonce[kindAt] = awaitedErrand
-	binary.BigEndian.PutUint64(e.request.Nonce[kindAt+1:], m.srv.courier.number)
+	m.srv.Random(e.request.Nonce[kindAt+1:])
 	return e
 }
 

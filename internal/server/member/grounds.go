@@ -101,13 +101,18 @@ func (s *standing) judgeFirstStop(lineup policy.Lineup, now time.Duration) {
 }
 
 // isLate reports whether this server has been waiting for a peer so many times as long as its patience, and an allowance besides.
+//
+// Nothing that a peer can repeat may restart a wait for it. So since must be when this server began to wait, or when the shard last made progress,
+// and never when some frame came. Only here is a wait begun again, and only once for each peer (journal/waits-for-a-peer.md).
 func (s *standing) isLate(p *place, since, now time.Duration, times int, allowance time.Duration) bool {
+	since = max(since, s.began)
+	from := since
 	for _, q := range s.places { // a member's silence was a ground already, and does not count again once it is back
 		if q.peer != nil && (q == p || s.m.epoch.Seats.Has(q.id)) {
-			since = max(since, q.peer.MetAt())
+			from = max(from, q.peer.WaitsFrom(since))
 		}
 	}
-	each := (s.m.srv.Peers.Waited(max(since, s.began), now) - allowance) / time.Duration(times)
+	each := (s.m.srv.Peers.Waited(from, now) - allowance) / time.Duration(times)
 	return each > s.m.srv.Peers.Timeout() && each > s.patience(p, now)
 }
 
@@ -146,6 +151,8 @@ func (s *standing) ground(i int, lineup policy.Lineup, now time.Duration) string
 		return "it is silent"
 	case p.peer.IsLeaving():
 		return "it is stopping, as planned"
+	case p.peer.KeepsRestarting(now):
+		return "it keeps restarting"
 	case p.peer.Exposed || m.srv.Checker.Charter().Member(p.id).Standing == charter.Evicted:
 		return "it is exposed or evicted"
 	case p.asked.isRunning && !p.hasConsented() && s.isLate(p, p.asked.since, now, 1, 0):
@@ -180,7 +187,7 @@ func (s *standing) isAccused(i int, now time.Duration) bool {
 }
 
 func (s *standing) groundAgainstFollower(p *place, serves bool, now time.Duration) string {
-	since, waits := s.m.leader.waitsFor(s.m.epoch.Seats.Of(p.id), p.is(closing.Full) && s.isLate(p, p.heardAt, now, 1, 0))
+	since, waits := s.m.leader.waitsFor(s.m.epoch.Seats.Of(p.id), p.is(closing.Full) && s.isLate(p, p.full.since, now, 1, 0))
 	switch {
 	case waits && s.isLate(p, since, now, 1, 0):
 		return noVouch

@@ -45,6 +45,7 @@ type standing struct {
 	wishes      []wish // newest first
 	stayedOn    int64  // the last [Beat] in which the policy chose no change
 	needsFill   timer  // runs while no line-up will do
+	changing    timer  // runs from when the policy first chose a change, while the shard is broken: see deadlock.go
 	said        []byte // the encoding of its last report
 	saying      repeater
 	strangerAt  time.Duration // when a server with no place may next be answered
@@ -75,6 +76,7 @@ type exchange struct {
 	consent   chain.Authenticator
 	asked     timer // for its consent
 	owed      timer // its signature on the successor
+	full      timer // runs from when it has first said that it is
 	seenAlone bool
 	isSudden  bool   // it was the first to stop, for no cause that this server can see
 	ground    string // of this server's complaint, if it has one
@@ -193,12 +195,13 @@ func (s *standing) hear(r frame.SignedReport, isDirect bool) {
 		return
 	}
 	if p.consent.Seal != nil && p.consent.Seal.Process != r.By.Seal.Process {
-		p.consent, p.asked.since = chain.Authenticator{}, now
+		p.consent = chain.Authenticator{}
 	}
 	if r.Kept.Index > 0 && s.m.epoch.Seats.Has(p.id) && (p.report.Report == nil || p.report.Kept != r.Kept) {
 		s.m.noteTestimony(r)
 	}
 	p.report, p.heardAt, p.isTold, s.hasNews = r, now, true, true
+	p.full.runWhile(p.full.isRunning || r.Is(closing.Full), now)
 	s.m.learnKept()
 }
 
@@ -309,11 +312,6 @@ func (s *standing) isFailing(a, b int, now time.Duration) bool {
 func (s *standing) view(lineup policy.Lineup, now time.Duration) *policy.View {
 	v := &s.m.srv.view
 	*v = policy.View{Firms: s.firms, Sites: s.sites, Now: lineup, Stopped: s.sawStop, Closers: lineup.Seats}
-	mark := func(a, b int, epoch uint64) {
-		if b >= 0 && epoch > v.Marks[a][b] {
-			v.Marks[a][b], v.Marks[b][a] = epoch, epoch
-		}
-	}
 	for a, p := range s.places {
 		if p.is(closing.Full) || a == s.self && s.m.isFull() {
 			v.Full |= policy.Only(a)
@@ -321,21 +319,37 @@ func (s *standing) view(lineup policy.Lineup, now time.Duration) *policy.View {
 		if p.is(closing.Lost) {
 			v.Closers &^= policy.Only(a)
 		}
+	}
+	s.addFailures(v, policy.Only(len(s.places))-1, now)
+	if r := s.recovery(); r != nil && r.Survivor == s.m.srv.Self.Server {
+		v.Recovering, v.Closers = true, policy.Only(s.self)
+	}
+	return v
+}
+
+// addFailures gives a view this server's marks, and the complaints and marks of the servers in some places.
+func (s *standing) addFailures(v *policy.View, by policy.Set, now time.Duration) {
+	mark := func(a, b int, epoch uint64) {
+		if b >= 0 && epoch > v.Marks[a][b] {
+			v.Marks[a][b], v.Marks[b][a] = epoch, epoch
+		}
+	}
+	for a, p := range s.places {
+		if mark(s.self, a, p.mark.Epoch(now)); !by.Has(a) {
+			continue
+		}
 		for b := range s.places {
-			if s.isFailing(a, b, now) {
+			if now < p.complained[b] {
 				v.Failing[a] |= policy.Only(b)
+				v.Failing[b] |= policy.Only(a)
 			}
 		}
-		if mark(s.self, a, p.mark.Epoch(now)); p.isFresh(now) {
+		if p.isFresh(now) {
 			for _, theirs := range p.report.Marks {
 				mark(a, s.placeOf(theirs.Server), theirs.Epoch)
 			}
 		}
 	}
-	if r := s.recovery(); r != nil && r.Survivor == s.m.srv.Self.Server {
-		v.Recovering, v.Closers = true, policy.Only(s.self)
-	}
-	return v
 }
 
 func (s *standing) flags() (f closing.Flags) {

@@ -34,15 +34,12 @@ func (s *standing) choose(v *policy.View, now time.Duration) {
 	}
 
 	isWished := false
-	if choice == policy.Change && next.Seats.Has(s.self) && !m.srv.Leaving && !s.awaitsThird(v, now) {
-		seats, consented := s.ask(s.serversOf(next), now)
-		mayStop := s.sawStop || m.srv.CouncilIsAlive()
-		if s.compareLedgers(now) && mayStop {
-			isWished = s.wishAsPeers(next, now) || consented
-			if consented {
-				s.wish(seats, now)
-			}
+	s.changing.runWhile(v.Broken() && m.srv.CouncilIsAlive() && (s.changing.isRunning || choice == policy.Change), now)
+	if choice == policy.Change && !m.srv.Leaving && !s.awaitsThird(v, now) {
+		if s.isDeadlocked(now) && !v.Recovering {
+			s.pursueInPairs(v, now)
 		}
+		isWished = next.Seats.Has(s.self) && s.pursue(next, now)
 	}
 	isProposed := false
 	if p := m.closer.proposal; p != nil {
@@ -58,6 +55,20 @@ func (s *standing) choose(v *policy.View, now time.Duration) {
 		return
 	}
 	s.meetWishes()
+}
+
+// pursue asks a line-up's servers for their consent, and reports whether this member now wishes for it.
+func (s *standing) pursue(l policy.Lineup, now time.Duration) (isWished bool) {
+	seats, consented := s.ask(s.serversOf(l), now)
+	mayStop := s.sawStop || s.m.srv.CouncilIsAlive()
+	if !s.compareLedgers(now) || !mayStop {
+		return false
+	}
+	isWished = s.wishAsPeers(l, now)
+	if consented {
+		s.wish(seats, now)
+	}
+	return isWished || consented
 }
 
 // startsTogether reports whether this member has only just started, and so has each other that it has heard.
@@ -120,10 +131,16 @@ func (s *standing) wishAsPeers(chosen policy.Lineup, now time.Duration) (wished 
 		if p.report.Report == nil || len(p.report.Wishes) == 0 || !s.m.epoch.Seats.Has(p.id) || !p.isFresh(now) {
 			continue
 		}
-		seats := p.report.Wishes[0]
-		if l, ok := s.lineup(&seats); ok && l == chosen && slices.Contains(seats[:], s.m.srv.Self) {
-			s.wish(seats, now)
-			wished = true
+		wishes := p.report.Wishes
+		if !s.isDeadlocked(now) {
+			wishes = wishes[:1]
+		}
+		for _, seats := range wishes {
+			if l, ok := s.lineup(&seats); ok && l == chosen && slices.Contains(seats[:], s.m.srv.Self) {
+				s.wish(seats, now)
+				wished = true
+				break
+			}
 		}
 	}
 	return wished

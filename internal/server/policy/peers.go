@@ -161,7 +161,7 @@ type Peer struct {
 	seal               uint64
 	sealedAt           time.Duration
 	meetings           int
-	metAt              time.Duration
+	met, restarted     lastTwo // when it was heard anew, and when as another process
 	echo               echo
 	heard              time.Duration
 	respite            time.Duration // by which its next ping may be later than usual
@@ -175,7 +175,11 @@ type Peer struct {
 // Pinged notes a ping.
 func (p *Peer) Pinged(now time.Duration, incarnation chain.Incarnation, leaving bool) {
 	if p.IsSilent(now) || incarnation != p.incarnation {
-		p.meetings, p.metAt = p.meetings+1, now
+		p.meetings++
+		p.met.note(now)
+	}
+	if incarnation != p.incarnation && p.meetings > 1 {
+		p.restarted.note(now)
 	}
 	if incarnation == p.incarnation && !p.closed {
 		p.waited(now - p.heard - p.respite)
@@ -210,9 +214,6 @@ func (ps *Peers) MostPatience() time.Duration { return ps.Timeout() + busyFor }
 
 // Meetings counts how often it has been heard anew. What was sent to it before the last of those may be lost.
 func (p *Peer) Meetings() int { return p.meetings }
-
-// MetAt returns when it was last heard anew.
-func (p *Peer) MetAt() time.Duration { return p.metAt }
 
 // Incarnation returns that of its last ping.
 func (p *Peer) Incarnation() chain.Incarnation { return p.incarnation }

@@ -259,3 +259,20 @@ func TestASlowServerStaysOutForLongerInALargerUnion(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPeersFirstReturnRestartsAWait(t *testing.T) {
+	const s = time.Second
+	ps := policy.Peers{FirmOf: firmOf}
+	p := ps.Watch(1, 0)
+	reconnect := func(now time.Duration) {
+		ps.Closed(1)
+		p.Pinged(now, chain.Incarnation{1}, false)
+	}
+	reconnect(1 * s)
+	if reconnect(3 * s); p.WaitsFrom(2*s) != 3*s {
+		t.Errorf("after one return the wait counts from %v", p.WaitsFrom(2*s))
+	}
+	if reconnect(5 * s); p.WaitsFrom(2*s) != 2*s || p.WaitsFrom(4*s) != 5*s || p.WaitsFrom(6*s) != 6*s {
+		t.Errorf("after two, waits that began at 2, 4 and 6 s count from %v, %v and %v", p.WaitsFrom(2*s), p.WaitsFrom(4*s), p.WaitsFrom(6*s))
+	}
+}

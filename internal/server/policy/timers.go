@@ -33,6 +33,9 @@ const (
 	// A peer that is seen to be at work is given this much longer.
 	busyFor = 1500 * time.Millisecond
 
+	// Two restarts within so many time-outs are a ground.
+	timeoutsToClose = 4
+
 	// Lag is a ground once it adds up to lagLimit in about lagWindow.
 	lagLimit  = 10 * time.Second
 	lagWindow = 10 * time.Minute
