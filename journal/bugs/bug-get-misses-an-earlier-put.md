@@ -9,7 +9,7 @@ It took no fault, only two shards whose syncs differ: between 1 round in 2,121 a
 
 **Cause.** A member that had run a write, but not synced it, stepped back and answered with the record before. The model of time had the member decline, so it could not find this.
 
-**Fix.** A leader passes over no write that it had run when the read came. It holds the read until that write is synced, and declines after 30 ms. A follower that is asked again waits likewise.
+**Fix.** A member passes over no write that it had run when the read came. It holds the read until that write is synced, and declines after 30 ms and six of the server's rounds.
 So a write that a get misses was dated after the get began, above every revision that had been answered. No frame or proof changes.
 
 **Options.** `model/time/direct.go` now has syncs that take time, and members that answer separately. These are the storms, of 400, in which a get missed an earlier write.
@@ -18,10 +18,21 @@ So a write that a get misses was dated after the get began, above every revision
 |---|--:|--:|
 | As it was | 56 | 132 |
 | Only followers wait | 3 | 27 |
-| **The leader waits** | **0** | 88 |
+| The leader waits, and a follower that is asked again | 0 | 88 |
+| **All three wait** | **0** | 23 |
 | Each get is a snapshot at a fresh revision | 0 | 0 |
 
-**Cost.** `bench --shifting` with four servers and 64 shards, on four cores of a busy machine, three runs in turns. Each cell has the reads' median and then their p99, in ms.
+**A first fix that was too dear.** At first only the leader waited, and for 30 ms at most. Two scenes of overload then failed. A busy server's rounds are longer than that, so gets were declined and took the dearer ordered path.
+And a follower that had stepped back had to be asked again. These are the calls answered in `TestHalfOfTheProcessorsAnswerHalfOfTheCalls`, which demands 7,560 with the first seed.
+
+| Way | Three seeds |
+|---|---|
+| Before the fix | 7,611; 7,581; 7,510 |
+| The leader waits for 30 ms | 6,797 (one seed) |
+| The leader waits for six rounds too | 7,385; 7,348; 7,372 |
+| **All three wait so** | 7,645; 7,598; 7,631 |
+
+**Cost.** This was measured with that first fix. `bench --shifting` with four servers and 64 shards, on four cores of a busy machine, three runs in turns. Each cell has the reads' median and then their p99, in ms.
 
 | Calls a second | Before | The leader waits | Every get a dated entry |
 |---|---|---|---|
