@@ -59,7 +59,7 @@ func (g *Gateway) serveTransfers(w http.ResponseWriter, r *http.Request) *Proble
 	if problem != nil {
 		return problem
 	}
-	name, problem := parseIdempotencyKey(r.Header[requestIDHeader])
+	name, problem := idempotencyKeyIn(r.Header)
 	if problem != nil {
 		return problem
 	} else if !front.Hold(w, len(transfers)*transferBytes) {
@@ -173,7 +173,7 @@ func withError[Result any](done func(*Result, error)) func(*Result, *Problem) {
 	return either(func(r *Result) { done(r, nil) }, func(problem *Problem) { done(nil, failedCall{problem}) })
 }
 
-// forTransfers takes a proxy's name for the call, if it has one.
+// forTransfers takes the call's idempotency key, if it has one.
 func (c *call) forTransfers(name string) batching.Door {
 	permit := func(judge func(*rights.Caller) error) error { return asError(c.permit(c.caller.Account(), judge)) }
 	return batching.Door{

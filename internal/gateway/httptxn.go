@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/internal/session"
 )
 
 // TxnPath is where a transaction is posted.
@@ -48,16 +49,25 @@ var errLongTxnText = Invalid.Because("the transaction is too large: its JSON may
 
 func (g *Gateway) serveTxn(w http.ResponseWriter, r *http.Request) *Problem {
 	txn, problem := readTxn(w, r)
-	if problem == nil {
-		problem = g.permitTxn(w, &txn)
-	}
 	if problem != nil {
 		return problem
 	}
+	denial := g.permitTxn(w, &txn)
+	if denial != nil && !g.mayRecall(w, &txn) {
+		return denial
+	}
 	c := g.webCall(w, r)
 	c.isRepeated = c.failsOver && txn.Writes()
-	result, problem := await(func(then func(*client.TxnResult, *Problem)) { c.startTxn(txn, then) })
-	if problem != nil && problem.Reason == errReused.Reason {
+	result, problem := await(func(then func(*client.TxnResult, *Problem)) {
+		if denial != nil {
+			c.sendTxn(session.Barred(txn), nil, then)
+		} else {
+			c.startTxn(txn, then)
+		}
+	})
+	if denial != nil && problem != nil && problem.Outcome != Unknown && problem.Outcome != Refused {
+		return denial
+	} else if problem != nil && problem.Reason == errReused.Reason {
 		return c.repeatAsWrite(w, &txn)
 	} else if problem != nil {
 		return problem
@@ -90,6 +100,23 @@ func (g *Gateway) serveTxn(w http.ResponseWriter, r *http.Request) *Problem {
 	front.IfCrowded(w, crowded)
 	front.SendJSON(w, code, a)
 	return nil
+}
+
+// mayRecall reports whether a caller whose policy forbids a transaction may still learn what an earlier copy did.
+// It must be able to read all that is looked at: the records and what `else` gets, or with no records the key that has the idempotency key.
+func (g *Gateway) mayRecall(w http.ResponseWriter, txn *client.Txn) bool {
+	if checkTxn(txn) != nil || !txn.Writes() {
+		return false
+	}
+	caller := g.cfg.Policy.Of(front.Account(w).Name())
+	mayRead := func(keys ...[]byte) bool {
+		return !slices.ContainsFunc(keys, func(key []byte) bool { return key != nil && judgeRecord(caller, key) != nil })
+	}
+	records := txn.Records()
+	if len(records) > 0 {
+		return mayRead(records...) && (session.Writes(txn.Else) || caller.Transact(&client.Txn{Else: txn.Else}) == nil)
+	}
+	return txn.IdempotencyKey != "" && mayRead(txn.Homes(g.client.Charter(), 0))
 }
 
 // repeatAsWrite answers a transaction whose idempotency key is in use. Its first copy may have come over etcd's API, and been made as one write.

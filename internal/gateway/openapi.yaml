@@ -198,6 +198,11 @@ paths:
       operationId: transfers
       tags: [records]
       summary: Make a batch of payments. Each has an outcome of its own, and is made only while its record is absent.
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: A repeat under it makes no payment that was called short or denied.
+          schema: {type: string, minLength: 1, maxLength: 255}
       requestBody:
         required: true
         content:

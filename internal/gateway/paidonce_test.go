@@ -3,13 +3,16 @@ package gateway_test
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/session/batching"
 )
 
 const recordedPayment = `{%s"if": [{"key": "pay/%[2]s", "create_revision": "0"}], "else": [{"get": "pay/%[2]s"}],
@@ -78,18 +81,29 @@ func TestALateCopyOfABatchPaysNothingThatWasCalledShort(t *testing.T) {
 	batch := []string{paying("{t}1", "a", "b", 5), paying("{t}2", "a", "b", 50), paying("3", "c", "b", 1)}
 	d.wantOutcomes("ok short ok", batch, "Ledgerwatch-Request-Id", "one")
 	d.want(200, "PUT", "/v1/kv/acct/a", "100")
-	late.wantOutcomes("ok unknown ok", batch, "Ledgerwatch-Request-Id", "one")
+	late.wantOutcomes("ok short ok", batch, "Ledgerwatch-Request-Id", "one")
+	late.wantOutcomes("ok short ok", batch, gateway.IdempotencyHeader, "one", "Ledgerwatch-Request-Id", "other")
+	late.wantOutcomes("ok invalid", batch[:2], gateway.IdempotencyHeader, "one")
 	d.wantBalances(map[string]string{"a": "100"})
 	late.wantOutcomes("ok ok ok", batch, "Ledgerwatch-Request-Id", "two")
 	d.wantBalances(map[string]string{"a": "50", "b": "66"})
 }
 
-// The first copy has got no further than its first payment, as if its gateway had stalled there.
+// The first copy's gateway dies once it has claimed the call.
 func TestACopyOfABatchTakesOverButCallsNothingUnpaid(t *testing.T) {
 	t.Parallel()
-	_, d := openAccounts(t, "10")
-	batch := []string{paying("{t}1", "a", "b", 5), paying("{t}2", "a", "b", 50), paying("{t}3", "a", "b", 1), paying("{t}4", "a", "shut", 1)}
-	d.wantOutcomes("ok", batch[:1], "Ledgerwatch-Request-Id", "one")
+	u, d := openAccounts(t, "10")
+	var batch []string
+	var transfers []client.Transfer
+	for i, amount := range []int{5, 50, 1, 1} {
+		record, payee := fmt.Sprint("{t}", i), []string{"b", "b", "b", "shut"}[i]
+		batch = append(batch, paying(record, "a", payee, amount))
+		transfers = append(transfers, client.Transfer{Record: record, From: "acct/a", To: "acct/" + payee, Amount: int64(amount)})
+	}
+	first := u.Client("c5")
+	batching.Door{Name: "one", Claim: func(claim client.Txn, _ func(*client.TxnResult, error)) {
+		must(first.Txn(labtest.Context(t), claim))
+	}}.Start(transfers, nil)
 	d.wantOutcomes("ok unknown ok unknown", batch, "Ledgerwatch-Request-Id", "one")
 	d.wantOutcomes("ok short ok denied", batch, "Ledgerwatch-Request-Id", "two")
 }
@@ -193,4 +207,54 @@ func TestAProxyIsSentOnWithABatchThatIsRefused(t *testing.T) {
 	batch := []string{paying("1", "a", "b", 1), paying("2", "c", "b", 1)}
 	door{t, open(t, cfg)}.want(503, "POST", gateway.TransfersPath, `{"transfers": [`+strings.Join(batch, ",")+`]}`, "Ledgerwatch-Request-Id", "one")
 	sound.wantOutcomes("ok ok", batch, "Ledgerwatch-Request-Id", "one")
+}
+
+func TestAPolicyCallsNoPaidPaymentDenied(t *testing.T) {
+	t.Parallel()
+	u, d := openAccounts(t, "100")
+	const keyed = `{"then": [{"add": "acct/a", "by": "-1"}, {"add": "acct/b", "by": "1"}]}`
+	const showing = `{"then": [{"add": "acct/a", "by": "-1"}, {"get": "acct/b"}]}`
+	d.txn("then", fmt.Sprintf(recordedPayment, "", "1"))
+	first := d.txn("then", keyed, gateway.IdempotencyHeader, "paid")
+	d.txn("then", showing, gateway.IdempotencyHeader, "shown")
+	reader := newProgram(t, u, `"read": ["acct/a", "pay/"]`)
+	post := func(code int, text, key string) (a gateway.TxnAnswer) {
+		t.Helper()
+		request := must(http.NewRequestWithContext(t.Context(), "POST", "https://"+reader.HTTPAddress()+gateway.TxnPath, strings.NewReader(text)))
+		request.Header.Set(gateway.IdempotencyHeader, key)
+		got := must(reader.web.RoundTrip(request))
+		defer got.Body.Close()
+		if must(0, json.NewDecoder(got.Body).Decode(&a)); got.StatusCode != code {
+			t.Errorf("%s under %q gets %d %s, and should get %d", text, key, got.StatusCode, a.Reason, code)
+		}
+		return a
+	}
+	if again := post(200, fmt.Sprintf(recordedPayment, "", "1"), "new"); again.Branch != "else" {
+		t.Errorf("the repeat of a record takes %q", again.Branch)
+	}
+	if again := post(200, keyed, "paid"); !again.Repeated || again.Revision != first.Revision || again.Branch != "then" {
+		t.Errorf("the repeat of an idempotency key gets %+v", again)
+	}
+	post(504, showing, "shown")
+	post(403, fmt.Sprintf(recordedPayment, "", "2"), "new")
+	post(403, keyed, "new")
+	post(403, strings.Replace(keyed, `"1"`, `"2"`, 1), "paid")
+	d.wantBalances(map[string]string{"a": "88", "b": "111"})
+}
+
+func TestTheBooksBindABranchThatAComparedValueDoesNotTake(t *testing.T) {
+	t.Parallel()
+	everyone := []string{charter.Everyone}
+	u, g := serving(t, 2, func(d *charter.Draft) {
+		d.Access = []charter.Rule{{Prefix: "acct/", Balanced: true, Issuers: []string{"f2"}, Read: everyone, Write: everyone}}
+	})
+	d := door{t, g}
+	d.want(200, "PUT", "/v1/kv/day", "open")
+	const text = `{"if": [{"key": "day", "value": "open"}], "then": [{"put": "x", "value": "1"}], "else": [%s]}`
+	const issue = `{"add": "acct/a", "by": "5"}`
+	for _, broken := range []string{issue, `{"put": "acct/a", "value": "5"}`, `{"delete": "acct/a"}`} {
+		d.want(403, "POST", gateway.TxnPath, fmt.Sprintf(text, broken))
+	}
+	d.txn("then", fmt.Sprintf(text, issue+`, {"add": "acct/b", "by": "-5"}, {"put": "acct/c", "value": "0"}`))
+	door{t, open(t, u.config(t, "c2"))}.txn("then", fmt.Sprintf(text, issue))
 }

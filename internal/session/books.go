@@ -42,6 +42,27 @@ func (t *Txn) findIssuesOf(c *charter.Charter, sender charter.ID) {
 	})
 }
 
+// BreaksBooks returns some actions of one branch for which the shards would deny the transaction whatever the state is, or none. They have no values.
+func (t *Txn) BreaksBooks(c *charter.Charter, sender charter.ID) []Action {
+	for _, actions := range [...][]Action{t.Then, t.Else} {
+		var adds Txn
+		for _, a := range actions {
+			switch isOpening := a.Kind == reference.Put && string(a.Value) == "0"; {
+			case !c.IsInBooks(a.Key) || a.Kind == reference.Get || isOpening:
+			case a.Kind == reference.Add:
+				adds.Then = append(adds.Then, a)
+			default:
+				return []Action{{Kind: a.Kind, Key: a.Key}}
+			}
+		}
+		adds.findIssuesOf(c, sender)
+		if body, _ := adds.outline(); body.CheckBooks(c) != nil {
+			return adds.Then
+		}
+	}
+	return nil
+}
+
 // Issues returns the sums of issues that a transaction would change, if an issuer signed it.
 func (t *Txn) Issues(c *charter.Charter) (keys [][]byte) {
 	balanced := *t

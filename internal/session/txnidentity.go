@@ -47,6 +47,17 @@ func (t *Txn) Home() []byte {
 // TryOf returns a transaction that stands for a request, and so has its home.
 func TryOf(request *Txn, try Txn) Txn { return FiledAt(request.home, try) }
 
+// Barred returns a transaction that its caller may no longer make. It has no effect, and is denied unless it is the repeat of one that has ended.
+func Barred(t Txn) Txn {
+	if t.isBarred = true; len(t.Records()) > 0 {
+		t.IdempotencyKey = "" // they settle it
+	}
+	return t
+}
+
+// IsBarred reports whether the transaction is from [Barred].
+func IsBarred(t *Txn) bool { return t.isBarred }
+
 // Records returns the keys that the transaction demands to be absent, and then puts.
 func (t *Txn) Records() (keys [][]byte) {
 	body, _ := t.outline()

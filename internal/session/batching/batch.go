@@ -25,7 +25,7 @@ type Door struct {
 	// Forbids returns a denial of a transfer that the caller may not make. It may be nil.
 	Forbids func(*Transfer) error
 
-	// Name is set if a proxy may send copies of the call to other doors, and is the same in each. Claim is then a Transact that nobody need log. See copies.go.
+	// Name is the call's idempotency key, if it has one. Claim is then a Transact that nobody need log. See copies.go.
 	Name  string
 	Claim func(session.Txn, func(*session.TxnResult, error))
 }
@@ -53,8 +53,12 @@ func (d Door) Start(transfers []Transfer, done func([]Outcome)) {
 	}
 	ended := afterAll(len(payers)+1, func() { done(outcomes) })
 	d.lookUpBarred(barred, ended)
+	var begun claim
+	if d.Name != "" {
+		begun = begunBy(transfers)
+	}
 	for _, p := range payers {
-		p.done = ended
+		p.done, p.begun = ended, begun
 		p.begin()
 	}
 }
@@ -82,6 +86,7 @@ type payer struct {
 	queue []batch
 	done  func()
 
+	begun   claim
 	claimAt []byte // the record with which the copies of a named call agree, or nil
 }
 

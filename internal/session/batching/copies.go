@@ -9,13 +9,14 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A proxy may send one call to several doors, and a copy may arrive after the caller has had another's answer. The records keep a payment from
+// A proxy or a caller may send one named call to several doors, and a copy may arrive after the caller has had another's answer. The records keep a payment from
 // being made twice. But "short" and "denied" leave no record, so a late copy would pay what the caller takes for unpaid.
 //
 // So for each payer the copies agree by two idempotency keys, which are stored with its first record. Each copy first claims `begun`,
 // and the one that gets it goes ahead. The other key decides between two cases, by whoever claims it first:
 //
 //   - Before the first copy says "not paid", it claims that key as `closed`. No other copy then pays anything.
+//     It does so only if no payment is refused or in doubt, so a later copy knows that each absent record is unpaid for good.
 //   - Before any other copy pays, it claims that key as `shared`. All may then pay, and none says "not paid".
 //
 // A call therefore survives the death of its first door, and a call with one copy loses no outcome.
@@ -23,9 +24,19 @@ import (
 // A claim is a step that only leaves a memo.
 type claim struct{ key, body string }
 
-var begun, closed, shared = claim{"begun", "begun"}, claim{"ended", "closed"}, claim{"ended", "shared"}
+var closed, shared = claim{"ended", "closed"}, claim{"ended", "shared"}
 
-var errClosed = doubtOf(errors.New("it was not sent"), "a proxy has sent this call to another gateway too, which has ended it")
+// begunBy returns the first claim of a call. A different call under the same name has another body.
+func begunBy(transfers []Transfer) claim {
+	var terms []byte
+	for i := range transfers {
+		t := &transfers[i]
+		terms = wire.AppendInt(wire.AppendBytes(wire.AppendBytes(terms, []byte(t.Record)), t.Value()), t.Floor)
+	}
+	return claim{"begun", wire.Sum(terms).String()}
+}
+
+var errUnpaidBefore = errors.New("an earlier copy of this call found it short or denied: to try again, give a new idempotency key")
 
 func (p *payer) claim(c claim, done func(*session.TxnResult, error)) {
 	p.Claim(session.Txn{
@@ -52,10 +63,13 @@ func (p *payer) claimFrom(i int) {
 		return
 	}
 	p.claimAt = []byte(p.all[i].transfer.Record)
-	p.claim(begun, func(r *session.TxnResult, err error) {
+	p.claim(p.begun, func(r *session.TxnResult, err error) {
 		switch {
 		case errors.Is(err, session.ErrDenied):
 			p.claimFrom(i + 1)
+		case errors.Is(err, session.ErrReused):
+			p.all.fail(err)
+			p.lookUpBarred(p.all, p.done)
 		case err != nil:
 			p.refuse(err)
 		case r.Repeated:
@@ -71,13 +85,25 @@ func (p *payer) join() {
 	p.claim(shared, func(_ *session.TxnResult, err error) {
 		switch {
 		case errors.Is(err, session.ErrReused):
-			p.all.fail(errClosed)
-			p.lookUpBarred(p.all, p.done)
+			p.recallClosed()
 		case err != nil:
 			p.refuse(err)
 		default:
 			p.payReachable()
 		}
+	})
+}
+
+// recallClosed gives the outcomes that the first copy gave.
+func (p *payer) recallClosed() {
+	p.all.fail(errUnpaidBefore)
+	p.lookUpBarred(p.all, func() {
+		for _, o := range p.all {
+			if errors.Is(o.Err, errUnpaidBefore) {
+				o.State = Short
+			}
+		}
+		p.done()
 	})
 }
 
@@ -90,21 +116,33 @@ func (p *payer) refuse(why error) {
 // finish lets "not paid" stand only if no other copy can pay.
 func (p *payer) finish() {
 	var unpaid batch
+	isFinal := true
 	for _, o := range p.all {
-		if o.State == Short || errors.Is(o.Err, session.ErrDenied) {
+		switch {
+		case o.State == Short || errors.Is(o.Err, session.ErrDenied):
 			unpaid = append(unpaid, o)
+		case o.State == Failed && !errors.Is(o.Err, ErrRecordHidden):
+			isFinal = false
 		}
 	}
-	if p.claimAt == nil || len(unpaid) == 0 {
+	doubt := func() {
+		for _, o := range unpaid {
+			o.State, o.Err = Failed, doubtOf(o.Err, "another copy of this call may pay it, so give the next a new idempotency key if any")
+		}
 		p.done()
-		return
 	}
-	p.claim(closed, func(_ *session.TxnResult, err error) {
-		if err != nil {
-			for _, o := range unpaid {
-				o.State, o.Err = Failed, doubtOf(o.Err, "a proxy may have sent this call to another gateway too")
+	switch {
+	case p.claimAt == nil || len(unpaid) == 0:
+		p.done()
+	case !isFinal:
+		doubt()
+	default:
+		p.claim(closed, func(_ *session.TxnResult, err error) {
+			if err != nil {
+				doubt()
+			} else {
+				p.done()
 			}
-		}
-		p.done()
-	})
+		})
+	}
 }

@@ -38,7 +38,7 @@ func (c Client) Start(txn session.Txn, deadline time.Time, done func(*session.Tx
 }
 
 func (c Client) startChecked(txn session.Txn, deadline time.Time, done func(*session.TxnResult, error)) {
-	c.startUnlessRevoked(session.CheckedBy(c.Charter(), txn), deadline, func(r *session.TxnResult, err error) {
+	c.startUnlessBarred(session.CheckedBy(c.Charter(), txn), deadline, func(r *session.TxnResult, err error) {
 		if errors.Is(err, session.ErrCheckAgain) {
 			c.startChecked(txn, deadline, done)
 		} else {
@@ -99,7 +99,9 @@ func newJudge(c Client, txn session.Txn, deadline time.Time, done func(*session.
 		}
 	}
 	all := session.Txn{Then: slices.Concat(txn.Then, txn.Else, j.reads)}
-	j.forbidden = all.Forbidden(c.Charter(), c.Self)
+	if j.forbidden = all.Forbidden(c.Charter(), c.Self); j.forbidden == nil {
+		j.forbidden = txn.BreaksBooks(c.Charter(), c.Self)
+	}
 	if txn.IdempotencyKey != "" {
 		j.terms = wire.Sum(txn.Terms())
 	}

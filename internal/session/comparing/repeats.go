@@ -3,6 +3,7 @@ package comparing
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/internal/session"
@@ -47,9 +48,46 @@ func (c Client) findMemo(txn session.Txn, home []byte, deadline time.Time, done 
 	})
 }
 
-// startUnlessRevoked denies a transaction with the consent of a revoked client, which shards do only from rules 6 on. A repeat must still get its outcome.
-func (c Client) startUnlessRevoked(txn session.Txn, deadline time.Time, done ending) {
+// recallBarred ends a transaction that must have no effect. If its idempotency key is in use, a try that never takes a branch asks for the first outcome.
+// That outcome is unknown if it has results to show, which the caller may have lost the right to read, or if a judge has stored it.
+func (c Client) recallBarred(txn session.Txn, deadline time.Time, done ending) {
+	if txn.IdempotencyKey == "" {
+		done(nil, session.ErrDenied)
+		return
+	}
+	doubt := fmt.Errorf("%w with its idempotency key has ended, and the caller may no longer ask how", session.ErrMayHaveHappened)
+	c.findMemo(txn, txn.Home(), deadline, func(isFound bool, err error) {
+		shows := func(a session.Action) bool { return a.Kind == reference.Get || a.Kind == reference.Delete }
+		isJudged := func(c session.Compare) bool { return c.Target == session.FieldValue || c.CountsVersions() }
+		switch {
+		case err != nil:
+			done(nil, err)
+		case !isFound:
+			done(nil, session.ErrDenied)
+		case slices.ContainsFunc(slices.Concat(txn.Then, txn.Else), shows) || slices.ContainsFunc(txn.If, isJudged):
+			done(nil, doubt)
+		default:
+			try := session.Txn{If: []session.Compare{never(txn.Home())}, Then: txn.Then, IdempotencyKey: txn.IdempotencyKey, IdempotencyBody: txn.Terms()}
+			c.Transact(session.Tentative(session.TryOf(&txn, try)), deadline, func(r *session.TxnResult, err error) {
+				switch {
+				case errors.Is(err, session.ErrReused):
+					done(nil, session.ErrDenied)
+				case err != nil || !r.Repeated:
+					done(nil, doubt)
+				default:
+					r.Effects = make([]session.Effect, len(txn.Actions(r.Branch)))
+					done(r, nil)
+				}
+			})
+		}
+	})
+}
+
+// startUnlessBarred also denies a transaction with the consent of a revoked client, which shards do only from rules 6 on. A repeat must still get its outcome.
+func (c Client) startUnlessBarred(txn session.Txn, deadline time.Time, done ending) {
 	switch denial := txn.CheckConsenters(c.Charter()); {
+	case session.IsBarred(&txn):
+		c.recallBarred(txn, deadline, done)
 	case denial == nil:
 		c.start(txn, deadline, done)
 	case txn.IdempotencyKey == "":
