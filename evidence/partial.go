@@ -81,6 +81,9 @@ func (j judge) partialReceipt(p *PartialReceipt) (*Verdict, error) {
 	if len(values) > 0 {
 		return nil, errors.New("a value is not that of any put")
 	}
+	if len(v.Values) > 0 && slices.ContainsFunc(p.Excerpt.Actions, func(a reference.ShownAction) bool { return a.Op == reference.Add }) {
+		lines = append(lines, "NOT PROVEN: what a value says was paid. Records that are not shown may share an add, so count each add of this transaction once.")
+	}
 	signed := fmt.Sprintf("Servers %s, %s and %s signed %s.", names[0], names[1], names[2], describeEntry(f.Vouches.Agreed()))
 	v.Text = strings.Join(append(lines, signed), "\n")
 	return v, nil

@@ -45,7 +45,8 @@ Behind a proxy, a batch says `short` or `denied` only once no other copy of the 
 |The first copy to claim the call is the only one that pays|Its death would leave every payment unknown|
 |**Two claims**|Chosen. A later copy may take over, unless the first has said "not paid". After a takeover nobody says that|
 
-It costs a call behind nginx one more round trip to one shard for each payer, and another if any payment is short or denied. Calls that come directly pay nothing.
+It costs a call behind nginx one more round trip to one shard for each payer, and another if any payment is short or denied. So it does a call with an idempotency key. Other calls pay nothing.
+While one of a payer's payments is refused or in doubt, such a call says `unknown` for its short ones too.
 
 **Still open.** A 403 leaves no idempotency record. So a late copy of a transaction that nginx has repeated can apply if an amendment grants the missing right meanwhile. The same goes for a batch whose firm may put none of a payer's records.
-A gateway's own policy denies `/v1/txn` without looking for the record, and a batch too if the caller may read none of its records.
+A gateway's own policy denies a repeat with no look at it if the caller may not read its record, and through etcd's API always.

@@ -10,7 +10,9 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/session/batching"
 )
@@ -222,7 +224,10 @@ func TestAPolicyCallsNoPaidPaymentDenied(t *testing.T) {
 		t.Helper()
 		request := must(http.NewRequestWithContext(t.Context(), "POST", "https://"+reader.HTTPAddress()+gateway.TxnPath, strings.NewReader(text)))
 		request.Header.Set(gateway.IdempotencyHeader, key)
-		got := must(reader.web.RoundTrip(request))
+		got, err := reader.web.RoundTrip(request)
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer got.Body.Close()
 		if must(0, json.NewDecoder(got.Body).Decode(&a)); got.StatusCode != code {
 			t.Errorf("%s under %q gets %d %s, and should get %d", text, key, got.StatusCode, a.Reason, code)
@@ -257,4 +262,33 @@ func TestTheBooksBindABranchThatAComparedValueDoesNotTake(t *testing.T) {
 	}
 	d.txn("then", fmt.Sprintf(text, issue+`, {"add": "acct/b", "by": "-5"}, {"put": "acct/c", "value": "0"}`))
 	door{t, open(t, u.config(t, "c2"))}.txn("then", fmt.Sprintf(text, issue))
+}
+
+func TestALateCopyOfADeniedPaymentPaysNothing(t *testing.T) {
+	knownbug.Open(t, "a late copy after a denial", "the late copy has paid")
+	u, g := serving(t, 1, func(d *charter.Draft) { d.Access = []charter.Rule{{Prefix: "pay/"}} })
+	d, payment := door{t, g}, fmt.Sprintf(recordedPayment, "", "1")
+	d.openTheDay()
+	d.want(403, "POST", gateway.TxnPath, payment, "Ledgerwatch-Request-Id", "one")
+	d.amend(u, charter.Change{Kind: charter.SetAccess})
+	eventually(t, "the shard has the amendment", func() bool { return d.send("GET", "/v1/kv/pay/1", nil).code == 404 })
+	eventually(t, "it takes writes by it", func() bool { return d.send("PUT", "/v1/kv/pay/2", strings.NewReader("x")).code == 200 })
+	if d.send("POST", gateway.TxnPath, strings.NewReader(payment), "Ledgerwatch-Request-Id", "one").code == 200 {
+		t.Error("the late copy has paid")
+	}
+}
+
+func TestReceiptsShowNoMoreThanWasCredited(t *testing.T) {
+	knownbug.Open(t, "records that share a credit", "both records have receipts")
+	u, _ := openAccounts(t, "500")
+	record := (&client.Transfer{From: "acct/a", To: "acct/b", Amount: 100}).Value()
+	made := must(u.Client("c2").Txn(labtest.Context(t), client.Txn{Then: []client.Action{
+		{Kind: client.Add, Key: []byte("acct/a"), By: -100}, {Kind: client.Add, Key: []byte("acct/b"), By: 100},
+		{Kind: client.Put, Key: []byte("pay/1"), Value: record}, {Kind: client.Put, Key: []byte("pay/2"), Value: record},
+	}}))
+	_, first := evidence.Judge(u.Charter, made.PartialReceipt([]byte("pay/1"), []byte("acct/b")))
+	_, second := evidence.Judge(u.Charter, made.PartialReceipt([]byte("pay/2"), []byte("acct/b")))
+	if first == nil && second == nil {
+		t.Error("both records have receipts")
+	}
 }

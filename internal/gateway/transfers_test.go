@@ -88,7 +88,7 @@ func TestAPaymentsReceiptShowsNoOther(t *testing.T) {
 	u, d := openAccounts(t, "10000")
 	results := d.transfer(paying("{t}mine", "a", "b", 1234), paying("{t}rival", "a", "c", 4321))
 	text := must(evidence.Judge(u.Charter, results[0].Receipt)).Text
-	for _, want := range []string{`put "{t}mine"`, `\"amount\":\"1234\"`, `add 1234 to "acct/b"`, fmt.Sprint(results[1].Revision)} {
+	for _, want := range []string{`put "{t}mine"`, `\"amount\":\"1234\"`, `add 1234 to "acct/b"`, "may share an add", fmt.Sprint(results[1].Revision)} {
 		if !strings.Contains(text, want) {
 			t.Errorf("the receipt lacks %s:\n%s", want, text)
 		}

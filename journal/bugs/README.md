@@ -133,6 +133,10 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Wrong answers (W)
 
+- [bug-batch-ignores-its-idempotency-key.md](bug-batch-ignores-its-idempotency-key.md): the repeat of a short payment was paid.
+- [bug-policy-denies-a-paid-repeat.md](bug-policy-denies-a-paid-repeat.md): a gateway's policy denied before it looked for the record.
+- [bug-untaken-branch-escapes-the-rules.md](bug-untaken-branch-escapes-the-rules.md): the books did not bind a branch that a compared value passed over.
+- [bug-receipts-show-more-than-was-paid.md](bug-receipts-show-more-than-was-paid.md): records that share a credit can claim more than it. Open.
 - [bug-two-framings-accepted.md](bug-two-framings-accepted.md): a request with two framings was stored with its chunks' marks.
 - [bug-salvage-revives-a-lease.md](bug-salvage-revives-a-lease.md): `salvage apply` repeated a lease's grant, and stopped for good at an import's bookmark.
 - [bug-revert-says-set-back.md](bug-revert-says-set-back.md): a repeated revert took its first outcomes for new ones.
