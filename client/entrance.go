@@ -7,7 +7,7 @@ import (
 	"quayside.example/ledgerwatch/internal/window"
 )
 
-// A started operation waits for the client's goroutine.
+// A started operation waits for the client's goroutine, and for room in the session's bound.
 type started struct {
 	op      Op
 	timeout time.Duration // if it is urgent
@@ -44,7 +44,9 @@ func (c *Client) enter(s started, timeout time.Duration) (mustWake bool, err err
 	now := c.loop.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.entrance.Came(now)
+	if !session.IsUrgent(&s.op) { // the entrance would count it as demand that it never serves
+		c.entrance.Came(now)
+	}
 	switch {
 	case c.closed:
 		return false, session.ErrClosed
@@ -68,7 +70,7 @@ func (c *Client) take() {
 	c.entrance.Latency = c.session.Latency()
 	c.round = c.entrance.Take(c.round, now)
 	urgent, refused := c.urgent, c.refused
-	c.urgent, c.refused, c.isBehind = nil, nil, c.entrance.Len() > 0
+	c.urgent, c.refused, c.isBehind = nil, nil, c.entrance.IsBehind()
 	c.mu.Unlock()
 	for i := range urgent {
 		c.session.Start(urgent[i].op, urgent[i].timeout, urgent[i].done)

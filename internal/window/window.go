@@ -7,6 +7,8 @@
 // The spare few make it fair. Senders that share a queue see the same t, and all come to the same window.
 // One that needs less than that is never held back. FAST TCP shares a link in the same way.
 //
+// A client has many windows, and one [Bound] on all of its calls. What that holds back waits at its [Entrance].
+//
 // What a window holds back waits in a queue. A [Backlog] is the one rule for which calls may join such a queue, and which are refused.
 package window
 

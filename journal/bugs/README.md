@@ -311,6 +311,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Hangs and other broken promises (H)
 
+- [bug-narrow-gateway-collapses.md](bug-narrow-gateway-collapses.md): a gateway whose link was full served almost nothing.
+- [bug-starved-gateway-collapses.md](bug-starved-gateway-collapses.md): so did one that was short of processor time.
 - [bug-failover-fails-when-a-gateway-wakes.md](bug-failover-fails-when-a-gateway-wakes.md): a gateway that woke refused writes in words that no client repeats.
 - [bug-revert-revives-a-lock.md](bug-revert-revives-a-lock.md): a revert put a released lock's key back with no lease.
 - [bug-one-payment-fails-the-batch.md](bug-one-payment-fails-the-batch.md): a batch was checked and judged as one.

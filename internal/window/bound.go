@@ -1,0 +1,135 @@
+package window
+
+import (
+	"math"
+	"time"
+)
+
+// A Bound limits all of a client's calls in flight to those that are answered in a target time. It is for one goroutine.
+//
+// Each [Window] keeps a few places however late the answers are, and a client of a large union has hundreds of windows.
+// Together they can fill its own link or processor with seconds of work, and then no answer comes in time.
+//
+// Each answer says how many calls would have been answered in the target time, as it does to a window. The bound follows the median of that.
+// So it narrows only if most answers are late. The calls of a slow or stopped shard take no room from others, whose answers are quick beside them.
+//
+// Late answers need not mean a queue: every disk may be slow. If fewer calls are answered no sooner, the target is raised instead.
+type Bound struct {
+	size     float64
+	target   time.Duration
+	used     int
+	answered int           // in all
+	heardAt  time.Duration // when an answer last came, or a call left alone
+	period   answers       // since the target was last reviewed
+	earlier  delay         // of a late period, until one with far more or fewer calls has been compared with it, or one is not late
+}
+
+// answers sums those of a period.
+type answers struct {
+	since       time.Duration
+	count, late int
+	sum         delay
+}
+
+// A delay is how long an answer took, and among how many calls.
+type delay struct {
+	took  time.Duration
+	among int
+}
+
+const (
+	// The least target is twice a window's, so the bound is idle while the windows keep theirs.
+	leastTarget, mostTarget = 500 * time.Millisecond, 2 * time.Second
+	// So many more calls may leave at once while answers are quick.
+	boundBurst = 4096
+	// The target is reviewed so often.
+	reviewEvery = 250 * time.Millisecond
+)
+
+// NewBound returns a bound that is wide open.
+func NewBound() *Bound { return &Bound{size: boundBurst, target: leastTarget} }
+
+// Room returns how many more calls may leave. A silence is an outage and no overload, so any number may then.
+func (b *Bound) Room(now time.Duration) int {
+	if b.isSilent(now) {
+		return math.MaxInt32
+	}
+	return max(int(b.size)-b.used, 0)
+}
+
+func (b *Bound) isSilent(now time.Duration) bool { return now-b.heardAt > 2*b.target }
+
+// Take counts a call as in flight, until Give. The first after a rest opens the bound again.
+func (b *Bound) Take(now time.Duration) Ticket {
+	if b.used == 0 {
+		if b.isSilent(now) {
+			b.size = max(b.size, boundBurst)
+		}
+		b.heardAt = now
+	}
+	b.used++
+	return Ticket{now, b.used, b.answered}
+}
+
+// Give says that a call is no longer in flight, whether or not it was answered.
+func (b *Bound) Give() { b.used-- }
+
+// Answered learns from the time that a call has taken.
+func (b *Bound) Answered(t Ticket, now time.Duration) {
+	b.answered++
+	b.heardAt = now
+	d := delay{took: max(now-t.At, 1), among: max(t.ahead, b.answered-t.answered)} // answers need not come in order
+	b.period.add(d, b.target)
+	if now-b.period.since >= reviewEvery {
+		b.reviewTarget()
+		b.period = answers{since: now}
+	}
+	fits := float64(2*d.among + boundBurst)
+	if d.took > b.target/2 {
+		fits = max(float64(d.among)*float64(b.target)/float64(d.took), FewCalls)
+	}
+	step := 1 + 1/max(float64(d.among)/8, 16) // so that an eighth of the calls can move the bound by a factor of e
+	b.size = min(max(fits, b.size/step), b.size*step)
+}
+
+// AnsweredAfterLock is Answered for a call that may have waited for a lock. If it is late, that says nothing of the load.
+func (b *Bound) AnsweredAfterLock(t Ticket, now time.Duration) {
+	if now-t.At <= b.target/2 {
+		b.Answered(t, now)
+	}
+}
+
+// AnsweredTooLate learns of an answer to a call that has ended. A queue that is longer than the time-outs is no outage.
+func (b *Bound) AnsweredTooLate(now time.Duration) { b.heardAt = now }
+
+func (a *answers) add(d delay, target time.Duration) {
+	a.count++
+	a.sum = delay{a.sum.took + d.took, a.sum.among + d.among}
+	if d.took > target {
+		a.late++
+	}
+}
+
+// reviewTarget raises the target above a delay that is no queue of this client's. It lowers it again once answers are far quicker,
+// or have come to take that long too, which shows a queue after all.
+func (b *Bound) reviewTarget() {
+	p := &b.period
+	mean, isLate := delay{p.sum.took / time.Duration(p.count), p.sum.among / p.count}, 2*p.late > p.count
+	fewer, more := mean, b.earlier
+	if fewer.among > more.among {
+		fewer, more = more, fewer
+	}
+	areApart := 4*fewer.among <= 3*more.among
+	switch isNoQueue := mean.among <= FewCalls || areApart && 8*fewer.took >= 7*more.took; {
+	case !isLate:
+		b.earlier = delay{}
+	case isNoQueue:
+		b.target, b.earlier = min(max(mean.took*3/2, b.target), mostTarget), delay{}
+		return
+	case areApart:
+		b.earlier = mean
+	}
+	if mean.took < b.target/2 || 8*mean.took > 7*b.target {
+		b.target = max(b.target*15/16, leastTarget)
+	}
+}

@@ -1,0 +1,168 @@
+package window_test
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/window"
+)
+
+// A boundedClient takes calls from its entrance as its bound allows. They pass a link in order, and are answered a delay later.
+type boundedClient struct {
+	entrance window.Entrance[struct{}]
+	now      time.Duration
+
+	capacity int // of the link, in calls a second
+	delay    time.Duration
+	stopped  int // of each ten calls, so many are for a shard that answers none
+
+	sent     int
+	freeAt   time.Duration   // the link
+	inFlight []flight        // by their ends
+	tooLate  []time.Duration // when answers come for calls that have ended
+}
+
+type flight struct {
+	window.Ticket
+	cameAt, endsAt time.Duration
+	isAnswered     bool
+}
+
+const callTimeout = 5 * time.Second
+
+func newBoundedClient(capacity int, delay time.Duration) *boundedClient {
+	c := &boundedClient{now: time.Second, capacity: capacity, delay: delay}
+	c.entrance.Bound = window.NewBound()
+	return c
+}
+
+type outcomes struct {
+	served, refused, refusedLate, timedOut int
+	slowest                                time.Duration // of those served
+}
+
+func (o outcomes) failed() int { return o.refused + o.refusedLate + o.timedOut }
+
+// offer has calls come at a rate, and returns the outcomes of that time.
+func (c *boundedClient) offer(d time.Duration, perSecond int) (got outcomes) {
+	const step = 10 * time.Millisecond
+	for range d / step {
+		c.now += step
+		c.hear(&got)
+		for range perSecond / int(time.Second/step) {
+			if c.entrance.Came(c.now); c.entrance.Sheds(callTimeout) {
+				got.refused++
+			} else {
+				c.entrance.Add(window.Entry[struct{}]{At: c.now, Timeout: callTimeout})
+			}
+		}
+		for isBehind := true; isBehind; isBehind = c.entrance.IsBehind() {
+			for _, e := range c.entrance.Take(nil, c.now) {
+				if e.IsStale(c.now) {
+					got.refusedLate++
+				} else {
+					c.send(e.At)
+				}
+			}
+		}
+	}
+	return got
+}
+
+func (c *boundedClient) send(cameAt time.Duration) {
+	f := flight{Ticket: c.entrance.Bound.Take(c.now), cameAt: cameAt, endsAt: cameAt + callTimeout}
+	if c.sent++; c.sent%10 >= c.stopped {
+		c.freeAt = max(c.freeAt, c.now) + time.Second/time.Duration(c.capacity)
+		f.isAnswered, f.endsAt = c.freeAt+c.delay < f.endsAt, min(f.endsAt, c.freeAt+c.delay)
+		if !f.isAnswered {
+			c.tooLate = append(c.tooLate, c.freeAt+c.delay)
+		}
+	}
+	place, _ := slices.BinarySearchFunc(c.inFlight, f.endsAt+1, func(f flight, at time.Duration) int { return cmp.Compare(f.endsAt, at) })
+	c.inFlight = slices.Insert(c.inFlight, place, f)
+}
+
+func (c *boundedClient) hear(got *outcomes) {
+	for ; len(c.tooLate) > 0 && c.tooLate[0] <= c.now; c.tooLate = c.tooLate[1:] {
+		c.entrance.Bound.AnsweredTooLate(c.now)
+	}
+	for ; len(c.inFlight) > 0 && c.inFlight[0].endsAt <= c.now; c.inFlight = c.inFlight[1:] {
+		f := c.inFlight[0]
+		if c.entrance.Bound.Give(); !f.isAnswered {
+			got.timedOut++
+			continue
+		}
+		c.entrance.Bound.Answered(f.Ticket, c.now)
+		got.served, got.slowest = got.served+1, max(got.slowest, c.now-f.cameAt)
+	}
+}
+
+func TestAFullLinkStaysUsefulAndRecovers(t *testing.T) {
+	for _, capacity := range []int{200, 1000, 20_000} {
+		for _, tenths := range []int{15, 30, 100} {
+			c, flood := newBoundedClient(capacity, 20*time.Millisecond), capacity*tenths/10
+			c.offer(2*time.Second, capacity/2)
+			c.offer(15*time.Second, flood)
+			during := c.offer(10*time.Second, flood)
+			if during.served < 9*capacity || during.refusedLate+during.timedOut > 0 || during.slowest > time.Second {
+				t.Errorf("offered %d a second of %d: %+v", flood, capacity, during)
+			}
+			c.offer(2*time.Second, capacity/2)
+			if after := c.offer(time.Second, capacity/2); after.failed() > 0 || after.slowest > 50*time.Millisecond {
+				t.Errorf("two seconds after %d a second of %d: %+v", flood, capacity, after)
+			}
+		}
+	}
+}
+
+func TestTheBoundFollowsALinkThatNarrows(t *testing.T) {
+	c := newBoundedClient(10_000, 20*time.Millisecond)
+	c.offer(5*time.Second, 5000)
+	c.capacity = 500
+	c.offer(15*time.Second, 5000)
+	if got := c.offer(10*time.Second, 5000); got.served < 4500 || got.timedOut > 0 || got.slowest > time.Second {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestLatenessThatIsNoQueueRefusesNothing(t *testing.T) {
+	for _, millis := range []int{400, 550, 800, 1000} {
+		for _, load := range []int{100, 2000} {
+			c := newBoundedClient(100_000, 20*time.Millisecond)
+			c.offer(2*time.Second, load)
+			c.delay = time.Duration(millis) * time.Millisecond
+			onset, later := c.offer(10*time.Second, load), c.offer(20*time.Second, load)
+			if onset.failed()+later.failed() > 0 || later.slowest > c.delay+20*time.Millisecond {
+				t.Errorf("at %d a second, with answers after %v: %+v, and then %+v", load, c.delay, onset, later)
+			}
+		}
+	}
+}
+
+func TestStoppedShardsHoldUpNoOthers(t *testing.T) {
+	for _, stopped := range []int{1, 9, 10} {
+		c := newBoundedClient(100_000, 20*time.Millisecond)
+		c.offer(2*time.Second, 5000)
+		c.stopped = stopped
+		during := c.offer(10*time.Second, 5000)
+		c.stopped = 0
+		after := c.offer(10*time.Second, 5000)
+		if during.refused+during.refusedLate+after.refused+after.refusedLate > 0 || during.slowest > 50*time.Millisecond {
+			t.Errorf("with %d tenths stopped: %+v, and then %+v", stopped, during, after)
+		}
+	}
+}
+
+// The overload has left the bound narrow.
+func TestABurstIsServedAtFullSpeedAfterARest(t *testing.T) {
+	c := newBoundedClient(200, 50*time.Millisecond)
+	c.offer(10*time.Second, 1000)
+	c.offer(5*time.Second, 0)
+	c.capacity = 20_000
+	c.offer(10*time.Millisecond, 1_000_000)
+	if got := c.offer(600*time.Millisecond, 0); got.served != 10_000 {
+		t.Errorf("%+v", got)
+	}
+}
