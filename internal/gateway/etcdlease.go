@@ -139,10 +139,23 @@ func (r *rpc) permitKeys(keys [][]byte, right func(*rights.Caller, [][]byte) err
 	return nil
 }
 
+func (r *rpc) permitWrites(keys [][]byte) error {
+	return r.permitKeys(keys, (*rights.Caller).WriteLeased)
+}
+
+// A sharer is a caller that puts a key with a lease. As in etcd it must be able to write the lease's other keys, since their holder could not revoke it otherwise.
+type sharer struct{ *rpc }
+
+func (s sharer) MayWrite(keys [][]byte) bool {
+	return s.cfg.Policy == nil || s.cfg.Policy.Of(s.Account().Name()).WriteLeased(keys) == nil
+}
+
+func (s sharer) Permit(keys [][]byte) error { return s.permitWrites(keys) }
+
 func (r *rpc) revokeLease(q *pb.LeaseRevokeRequest) error {
 	r.loggedAs = "lease revoke"
 	return r.inSteps(func(ctx context.Context) (proto.Message, error) {
-		revision, err := r.leases.Revoke(ctx, callersWriter{&r.call}, q.ID, func(keys [][]byte) error { return r.permitKeys(keys, (*rights.Caller).WriteLeased) })
+		revision, err := r.leases.Revoke(ctx, callersWriter{&r.call}, q.ID, r.permitWrites)
 		return &pb.LeaseRevokeResponse{Header: r.header(revision)}, err
 	})
 }

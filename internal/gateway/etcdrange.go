@@ -13,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/internal/gateway/share"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -91,6 +92,13 @@ func (r *rpc) list(q *pb.RangeRequest) error {
 
 // gather reads pages until it has the response. Any order but that of keys needs them all, as does a count.
 func (r *rpc) gather(q *pb.RangeRequest) (*pb.RangeResponse, *Problem) {
+	room := r.Account().Claim()
+	defer room.Release()
+	return r.gatherIn(&room, q)
+}
+
+// gatherIn begins with the room that a claim has. If it succeeds, it leaves that empty.
+func (r *rpc) gatherIn(room *share.Claim, q *pb.RangeRequest) (*pb.RangeResponse, *Problem) {
 	isInOrder := q.SortTarget == pb.RangeRequest_KEY && q.SortOrder != pb.RangeRequest_DESCEND
 	wanted := client.Range{
 		Span: spanOf(q.Key, q.RangeEnd), Revision: uint64(max(q.Revision, 0)),
@@ -98,8 +106,7 @@ func (r *rpc) gather(q *pb.RangeRequest) (*pb.RangeResponse, *Problem) {
 	}
 	stopsAtLimit := isInOrder && q.Limit > 0 && !q.CountOnly && !hasFilter(q)
 	response := new(pb.RangeResponse)
-	held, spare, room := 0, 0, r.Account().Claim()
-	defer room.Release()
+	held, spare := 0, 0
 	if leases := reference.Prefix([]byte(charter.LeasesPrefix)); wanted.Span.From < leases.To && leases.From < wanted.Span.To {
 		spare = 1 // a page's "more" may be only hidden records, so it takes a record over the limit to tell
 	}
@@ -130,7 +137,7 @@ func (r *rpc) gather(q *pb.RangeRequest) (*pb.RangeResponse, *Problem) {
 		response.Kvs[i].Value = nil
 	}
 	room.Trim(held) // a Txn gathers many
-	r.Keep(&room)
+	r.Keep(room)
 	return response, nil
 }
 

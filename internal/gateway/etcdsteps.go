@@ -11,13 +11,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/internal/gateway/lease"
+	"quayside.example/ledgerwatch/internal/gateway/share"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 )
 
 // No shard knows of leases, or takes a range in a transaction. For a Txn with either, the gateway reads the compared keys and picks the branch.
-// It then commits that branch on the condition that they are unchanged, or begins again. Ranges are read afterwards, at the commit's revision.
+// It then commits that branch on the condition that it is still the right one, or begins again. Ranges are read afterwards, at the commit's revision.
 // A range that it deletes is listed beforehand, behind a fence that keeps new keys out until the commit.
 
 var (
@@ -99,15 +101,16 @@ func (r *rpc) transactInSteps(q *pb.TxnRequest, reply func(*pb.TxnResponse) prot
 	everything := reference.Span{To: reference.EndOfKeys}
 	r.OnlyReads = !writesIn(q.Success, everything) && !writesIn(q.Failure, everything)
 	return r.inSteps(func(ctx context.Context) (proto.Message, error) {
-		var p *plan
-		err := lease.Retry(ctx, func() (bool, error) {
-			p = &plan{rpc: r}
-			return p.attempt(ctx, q)
-		})
+		room := r.Account().Claim()
+		defer room.Release()
+		if err := r.prepareListings(ctx, &room, q); err != nil {
+			return nil, err
+		}
+		p, err := r.commitInTurn(ctx, q)
 		if err != nil {
 			return nil, err
 		}
-		response, err := p.respond()
+		response, err := p.respond(ctx, &room)
 		switch {
 		case err == nil:
 			return reply(response), nil
@@ -116,6 +119,42 @@ func (r *rpc) transactInSteps(q *pb.TxnRequest, reply func(*pb.TxnResponse) prot
 		}
 		return nil, err
 	})
+}
+
+// prepareListings makes sure of what it can, before a Txn that writes may commit. If its ranges could not be read afterwards,
+// its caller would hear of a failure, and never release the lock that it had taken.
+func (r *rpc) prepareListings(ctx context.Context, room *share.Claim, q *pb.TxnRequest) error {
+	gets := slices.DeleteFunc(slices.Concat(q.Success, q.Failure), func(op *pb.RequestOp) bool { return !isListed(op.GetRequestRange()) })
+	if r.OnlyReads || len(gets) == 0 {
+		return nil
+	}
+	for i := 0; i < len(gets) && !r.lookout.allServe(); i++ {
+		get := gets[i].GetRequestRange()
+		if _, problem := r.gather(&pb.RangeRequest{Key: get.Key, RangeEnd: get.RangeEnd, KeysOnly: true, Limit: 1}); problem != nil && problem.Outcome == Refused && !errors.Is(problem, front.ErrCrowded) {
+			return problem
+		}
+	}
+	if lease.Retry(ctx, func() (bool, error) { return r.Gone() || room.Resize(listingBytes), nil }) != nil {
+		return front.ErrCrowded
+	}
+	return nil
+}
+
+// commitInTurn makes attempts until one is committed. A Txn that puts with a lease first waits for that lease's turn.
+func (r *rpc) commitInTurn(ctx context.Context, q *pb.TxnRequest) (p *plan, err error) {
+	requests := slices.Concat(q.Success, q.Failure)
+	if i := slices.IndexFunc(requests, func(op *pb.RequestOp) bool { return op.GetRequestPut().GetLease() != 0 }); i >= 0 {
+		done, err := r.leaseTurns.Await(ctx, requests[i].GetRequestPut().Lease)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
+	}
+	err = lease.Retry(ctx, func() (bool, error) {
+		p = &plan{rpc: r}
+		return p.attempt(ctx, q)
+	})
+	return p, err
 }
 
 // A plan is one attempt at such a Txn.
@@ -208,7 +247,7 @@ func (p *plan) draft(ctx context.Context, judged client.Txn) (err error) {
 		}
 	}
 	for id, keys := range p.leased {
-		if err := p.leases.Attach(ctx, callersWriter{&p.call}, &p.txn, id, keys); err != nil {
+		if err := p.leases.Attach(ctx, callersWriter{&p.call}, &p.txn, id, keys, sharer{p.rpc}); err != nil {
 			return err
 		}
 	}
@@ -246,13 +285,35 @@ func (p *plan) judge(ctx context.Context, comparisons []*pb.Compare) (allHold bo
 	for i, c := range comparisons {
 		keys[i] = c.Key
 	}
-	found, err := p.rely(ctx, keys...)
-	for i := 0; err == nil && i < len(keys); i++ {
-		if !holds(comparisons[i], effectOf(found[i])) {
+	found, err := p.leases.GetAll(ctx, keys)
+	if err != nil {
+		return false, err
+	}
+	for i, c := range comparisons {
+		e := effectOf(found[i])
+		if !holds(c, e) {
+			p.txn.If = []client.Compare{keepsOutcome(c, e)}
 			return false, nil
 		}
+		p.txn.If = append(p.txn.If, keepsOutcome(c, e))
 	}
-	return true, err
+	return true, nil
+}
+
+// keepsOutcome returns a comparison that holds of a key as it was found, and under which one of the caller's comes out the same.
+// It asks for no more than it must, or a busy key would undo every attempt.
+func keepsOutcome(q *pb.Compare, found client.Effect) client.Compare {
+	switch c, _ := parseCompare(q); {
+	case q.Target == pb.Compare_VALUE, q.Target == pb.Compare_LEASE:
+	case q.Target == pb.Compare_CREATE, c.Number <= 0: // only a delete can change that
+		return client.Compare{Key: c.Key, Target: client.CreateRevision, Number: int64(found.Created)}
+	case q.Target == pb.Compare_MOD && c.Holds(&found):
+		return c
+	case q.Target == pb.Compare_MOD && c.Relation == client.Equal:
+		c.Relation = client.NotEqual
+		return c
+	}
+	return lease.Unchanged(q.Key, found.Revision)
 }
 
 func holds(q *pb.Compare, e client.Effect) bool {
@@ -343,7 +404,7 @@ func (p *plan) addDelete(q *pb.DeleteRangeRequest) error {
 }
 
 // respond answers the requests of a branch that has been committed.
-func (p *plan) respond() (*pb.TxnResponse, error) {
+func (p *plan) respond(ctx context.Context, room *share.Claim) (*pb.TxnResponse, error) {
 	response := &pb.TxnResponse{Succeeded: p.succeeded, Responses: make([]*pb.ResponseOp, len(p.branch))}
 	for i, op := range p.branch {
 		effects := p.effects[p.starts[i]:p.starts[i+1]]
@@ -353,7 +414,7 @@ func (p *plan) respond() (*pb.TxnResponse, error) {
 			countDeleted(deleted, p.txn.Then[p.starts[i]:p.starts[i+1]], effects)
 			response.Responses[i] = &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: deleted}}
 		case isListed(op.GetRequestRange()):
-			got, err := p.listAtCommit(i)
+			got, err := p.listAtCommit(ctx, room, i)
 			if err != nil {
 				return nil, err
 			}
@@ -373,7 +434,7 @@ func (p *plan) respond() (*pb.TxnResponse, error) {
 }
 
 // listAtCommit reads a range as a request of the branch would have found it. No other write has the commit's revision.
-func (p *plan) listAtCommit(number int) (*pb.RangeResponse, error) {
+func (p *plan) listAtCommit(ctx context.Context, room *share.Claim, number int) (*pb.RangeResponse, error) {
 	if got := p.past[number]; got != nil {
 		return got, nil
 	}
@@ -381,7 +442,12 @@ func (p *plan) listAtCommit(number int) (*pb.RangeResponse, error) {
 	if q.Revision = int64(p.revision); p.txn.Writes() && writesIn(p.branch[number+1:], spanOf(q.Key, q.RangeEnd)) {
 		q.Revision--
 	}
-	got, problem := p.gather(q)
+	var got *pb.RangeResponse
+	var problem *Problem
+	_ = lease.Retry(ctx, func() (isDone bool, _ error) { // after a write, a refusal is waited out. The last one says why that was in vain
+		got, problem = p.gatherIn(room, q)
+		return problem == nil || problem.Outcome != Refused || !p.txn.Writes() || p.Gone(), nil
+	})
 	if problem != nil {
 		return nil, problem
 	}

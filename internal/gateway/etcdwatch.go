@@ -156,7 +156,7 @@ func (s *watchStream) create(ctx context.Context, q *pb.WatchCreateRequest) erro
 		defer s.watches.Delete(w.id)
 		defer w.cancel(nil)
 		defer rescue.By(s.cfg.Logger, func() { s.fail(status.Error(codes.Internal, errBug.Reason)) })
-		if err := w.end(s.feeds.Watch(ctx, f, s.Account(), s.cfg.Timeout, w.deliver)); err != nil {
+		if err := w.end(w.follow(ctx, f)); err != nil {
 			s.fail(err)
 		}
 	})
@@ -165,6 +165,34 @@ func (s *watchStream) create(ctx context.Context, q *pb.WatchCreateRequest) erro
 	case <-w.ended:
 	}
 	return nil
+}
+
+// follow delivers a feed, and returns why that has ended.
+//
+// A client resumes from the last revision that it has heard of, which for a lock's standby may have expired long ago.
+// But a watch of one key has missed nothing if that still had the same record at a revision which is kept.
+func (w *etcdWatch) follow(ctx context.Context, f client.Feed) error {
+	const mostTries = 4 // the oldest revision moves on meanwhile
+	err := w.feeds.Watch(ctx, f, w.Account(), w.cfg.Timeout, w.deliver)
+	for try := 0; try < mostTries && f.IsOneKey(); try++ {
+		compacted, isCompacted := errors.AsType[*client.CompactedError](err)
+		if !isCompacted || compacted.Oldest <= w.through {
+			break
+		}
+		reading, cancel := context.WithTimeout(ctx, w.cfg.Timeout)
+		kept, failure := w.client.Range(reading, client.Range{Span: f.Span, Revision: compacted.Oldest, KeysOnly: true})
+		cancel()
+		switch {
+		case errors.Is(failure, client.ErrCompacted):
+			err = failure
+		case failure != nil || len(kept.Records) == 0 || kept.Records[0].Revision > w.through:
+			return err
+		default:
+			f.After, w.through = compacted.Oldest, compacted.Oldest
+			err = w.feeds.Watch(ctx, f, w.Account(), w.cfg.Timeout, w.deliver)
+		}
+	}
+	return err
 }
 
 func (s *watchStream) has(id int64) bool {

@@ -28,6 +28,8 @@ func (g *Gateway) Count(o Outcome) {
 
 var StatusOf = statusOf
 
+var KeepsOutcome = keepsOutcome
+
 // Methods returns those of etcd's API that have one request, in order.
 func (g *Gateway) Methods() []string { return slices.Sorted(maps.Keys(g.etcdServer().Methods)) }
 

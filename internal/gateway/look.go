@@ -51,6 +51,11 @@ func (l *lookout) anyServes() bool {
 	return slices.ContainsFunc(l.seen.Load().shards, func(s client.ShardStatus) bool { return s.Serving })
 }
 
+// allServe reports whether every shard served at the last look.
+func (l *lookout) allServe() bool {
+	return !slices.ContainsFunc(l.seen.Load().shards, func(s client.ShardStatus) bool { return !s.Serving })
+}
+
 // isCutOff reports whether no shard served at the last look, and most servers were out of reach. Another gateway may then fare better.
 func (l *lookout) isCutOff() bool {
 	servers, reached := l.seen.Load().servers, 0

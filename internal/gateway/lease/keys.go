@@ -100,11 +100,18 @@ func (b *Book) Keys(ctx context.Context, id ID) ([][]byte, error) {
 	return r.keys, err
 }
 
+// A Sharer is whoever adds keys to a lease that has others.
+type Sharer interface {
+	// MayWrite only asks what Permit would say.
+	MayWrite(keys [][]byte) bool
+	Permit(keys [][]byte) error
+}
+
 // Attach adds to a transaction what it needs to put some keys with a lease, under Then. If its comparisons fail, begin again.
 //
 // It must not name the lease's term. A shard that stopped would keep that locked, and so the lease from being renewed.
 // The roll stands for the lease instead, as the end of one deletes the other.
-func (b *Book) Attach(ctx context.Context, w Committer, txn *client.Txn, id ID, keys [][]byte) error {
+func (b *Book) Attach(ctx context.Context, w Committer, txn *client.Txn, id ID, keys [][]byte, by Sharer) error {
 	c := b.client.Charter()
 	if i := slices.IndexFunc(keys, func(key []byte) bool { return !mayLease(c, b.self.ID, key) }); i >= 0 {
 		return fmt.Errorf("%w (%.100q can have a lease only if this gateway may read and delete it)", client.ErrDenied, keys[i])
@@ -112,6 +119,13 @@ func (b *Book) Attach(ctx context.Context, w Committer, txn *client.Txn, id ID, 
 	r, err := b.openRoll(ctx, w, id)
 	if err != nil {
 		return err
+	}
+	if by != nil && !by.MayWrite(r.keys) {
+		if _, err := b.prune(ctx, id, r); err != nil {
+			return err
+		} else if err := by.Permit(r.keys); err != nil {
+			return err
+		}
 	}
 	if !r.add(keys) {
 		if _, err := b.prune(ctx, id, r); err != nil {

@@ -32,9 +32,10 @@ const sweptName = "leases-swept.json"
 type sweep struct {
 	*Book
 	Expiry
-	seen    map[charter.Shard]int    // the era of each shard's last restore that is known to have taken effect
-	pending map[charter.Shard]string // the shards that are yet to be read, each from some key on
-	version int                      // of the charter, if all its restores are among those seen
+	seen     map[charter.Shard]int    // the era of each shard's last restore that is known to have taken effect
+	pending  map[charter.Shard]string // the shards that are yet to be read, each from some key on
+	unmended []reference.Row          // orphans whose leases are full
+	version  int                      // of the charter, if all its restores are among those seen
 }
 
 // Sweep finds the firm's orphans after each restore, until ctx ends. One whose lease is gone is deleted, and any other is given back to its lease.
@@ -128,13 +129,14 @@ func (s *sweep) page(ctx context.Context, shard charter.Shard, span reference.Sp
 
 // readPending reads each pending shard as far as it can, so one that is down holds up no other.
 func (s *sweep) readPending(ctx context.Context) (err error) {
-	if len(s.pending) == 0 {
+	if len(s.pending)+len(s.unmended) == 0 {
 		return nil
 	}
+	s.unmended = slices.DeleteFunc(s.unmended, func(row reference.Row) bool { return s.mend(ctx, &row) == nil })
 	for _, shard := range slices.Sorted(maps.Keys(s.pending)) {
 		err = errors.Join(err, s.read(ctx, shard))
 	}
-	if err != nil {
+	if err != nil || len(s.unmended) > 0 {
 		return err
 	}
 	s.Logger.Info("has checked the firm's leases after a restore")
@@ -147,12 +149,18 @@ func (s *sweep) read(ctx context.Context, shard charter.Shard) error {
 		if err != nil {
 			return err
 		}
+		var unmended []reference.Row
 		for i := range page.Rows {
-			err = errors.Join(err, s.mend(ctx, &page.Rows[i]))
+			if failure := s.mend(ctx, &page.Rows[i]); errors.Is(failure, errFull) { // which may last, and must hold up no other
+				unmended = append(unmended, page.Rows[i])
+			} else {
+				err = errors.Join(err, failure)
+			}
 		}
 		if err != nil {
 			return err
 		}
+		s.unmended = append(s.unmended, unmended...)
 		s.pending[shard] = page.End()
 	}
 	delete(s.pending, shard)
@@ -174,7 +182,7 @@ func (s *sweep) mend(ctx context.Context, row *reference.Row) error {
 		}
 		isTheSame := Unchanged(row.Key, row.Record.Revision)
 		txn := client.Txn{If: []client.Compare{isTheSame}, Else: []client.Action{{Kind: client.Get, Key: row.Key}}}
-		if err = s.Attach(ctx, s.Committer(ctx), &txn, id, [][]byte{row.Key}); errors.Is(err, ErrNotFound) {
+		if err = s.Attach(ctx, s.Committer(ctx), &txn, id, [][]byte{row.Key}, nil); errors.Is(err, ErrNotFound) {
 			txn.Then = []client.Action{{Kind: client.Delete, Key: row.Key}}
 		} else if err != nil {
 			return false, err
