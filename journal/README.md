@@ -140,6 +140,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [a-clearing-day-at-63a61d31.md](a-clearing-day-at-63a61d31.md): what a member firm could not do, what we built for that, and five needs that are still unmet.
 - [rights-for-each-caller.md](rights-for-each-caller.md): where a gateway checks its policy, and why its access log drops no line.
 - [fences.md](fences.md): why a delete of a range needed a new rule, and why that is a fence and not a lock.
+- [renewals-without-versions.md](renewals-without-versions.md): why a renewal only stamps its lease, and how other gateways learn of it.
 - [etcd-leases.md](etcd-leases.md): why a lease is a record that gateways end by their own timers, and why a value's salt names it. *Partly superseded.*
 - [stalls-and-lost-links.md](stalls-and-lost-links.md): name servers, pipes, disks and links that stopped a gateway, and how callers get to another.
 - [gateway.md](gateway.md): etcd's API and HTTP. *Partly superseded.*

@@ -66,7 +66,7 @@
 //	10 kept         id[32], or from rules 5 on the key of its item of kind 6, deadline [revision, list of shards: if it is committed]
 //	11 a report     the revision through which another shard is settled
 //	12 a blind sum  what one firm has added to a key that it may not read (blind.go)
-//	13 a usage      lasting, and for values and for versions: period latest earlier (quota.go)
+//	13 a usage      lasting, and for values and for versions: period latest earlier (quota.go); or from rules 6 on the stamp of a lease: revision renewed sealed (leases.go)
 //	14 futile       how many sessions a client has begun in vain (quota.go)
 //	15 a visit      due session[32] client next counts; or the time below which a client's writes are refused (idlesessions.go)
 //

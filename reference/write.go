@@ -69,6 +69,8 @@ func (m *Machine) decide(w write) decision {
 	switch {
 	case !m.terms.May(w.Client, least, w.Key) && !opensSum && !m.isRecalledDespiteRights(w):
 		return decision{status: Denied}
+	case m.isAboutAStamp(w):
+		return m.applyToStamp(w)
 	case w.Idempotency.IsSet():
 		return m.applyIdempotently(w)
 	}

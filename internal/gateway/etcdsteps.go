@@ -134,9 +134,10 @@ func (r *rpc) prepareListings(ctx context.Context, room *share.Claim, q *pb.TxnR
 			return problem
 		}
 	}
-	if lease.Retry(ctx, func() (bool, error) { return r.Gone() || room.Resize(listingBytes), nil }) != nil {
+	if lease.Retry(ctx, func() (bool, error) { return r.Gone() || room.Resize(4*listingBytes), nil }) != nil {
 		return front.ErrCrowded
 	}
+	room.Trim(listingBytes) // the rest is left for the caller's other calls, which cannot wait
 	return nil
 }
 

@@ -2,7 +2,9 @@ package gateway_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,9 +16,12 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/gateway/lease"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 )
 
@@ -114,4 +119,69 @@ func TestRenewalsNeedNoDiskOfTheGateways(t *testing.T) {
 	if ttl, err := renew(labtest.Context(t), c, id); ttl != anHour {
 		t.Errorf("a renewal gives %d s, and %v", ttl, err)
 	}
+}
+
+func withQuota(t *testing.T, rules uint16) (union, *gateway.Gateway) {
+	u := union{labtest.InProcess(t, 4, 4, 5, 1, func(d *charter.Draft) { d.Rules = rules })}
+	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "quota-mib", Term: "1"})
+	return u, open(t, u.config(t, "c1"))
+}
+
+// useUpQuota leaves a firm no room in the only shard.
+func useUpQuota(t *testing.T, c *etcd.Client) {
+	must(c.Put(t.Context(), "large", strings.Repeat("v", reference.MaxValue)))
+	if _, err := c.Put(t.Context(), "more", ""); status.Code(err) != codes.PermissionDenied {
+		t.Fatalf("a further put gets %v", err)
+	}
+}
+
+// The firm's other gateway sees none of the renewals, and has to ask.
+func TestRenewalsLeaveNoVersionAndNeedNoQuota(t *testing.T) {
+	t.Parallel()
+	u, g := withQuota(t, reference.NewestRules)
+	first := must(gateway.Open(u.config(t, "c5")))
+	stop := labtest.Background(t, first.Run)
+	ctx, holder, c := t.Context(), dial(t, first, nil), dial(t, g, nil)
+	const term = 8
+	dead, grant := must(c.Grant(ctx, term)).ID, must(holder.Grant(ctx, term))
+	must(holder.Txn(ctx).Then(etcd.OpPut("held", "", etcd.WithLease(grant.ID)), etcd.OpPut("dead", "", etcd.WithLease(dead))).Commit())
+	useUpQuota(t, c)
+	var renewedAt time.Time
+	keepUntil := func(what string, holds func() bool) {
+		eventually(t, what, func() bool {
+			renewedAt = time.Now()
+			if ttl, err := renew(ctx, holder, grant.ID); ttl != term {
+				t.Fatalf("a renewal gives %d s, and %v", ttl, err)
+			}
+			return holds()
+		})
+	}
+	keepUntil("the lease that nobody renews has ended", func() bool { return countOf(t, c, "dead") == 0 })
+	keepUntil("the other gateway tells of the renewals", func() bool { return must(c.TimeToLive(ctx, grant.ID)).TTL >= term/2 })
+	key := fmt.Appendf(nil, "%sterm/%016x", u.Charter.LeasesOf(0), grant.ID)
+	if got := must(u.Client("c2").Get(ctx, key)); got.Revision != uint64(grant.Revision) {
+		t.Errorf("its record is at version %d", got.Version)
+	}
+	keepUntil("it is renewed once more", func() bool { return true })
+	stop()
+	eventually(t, "the lease ends", func() bool { return countOf(t, c, "held") == 0 })
+	if took := time.Since(renewedAt); took < term*time.Second {
+		t.Errorf("it ended %v after its renewal", took)
+	}
+}
+
+func TestUnderRules5ALeaseStandsStillWhileTheQuotaDeniesRenewals(t *testing.T) {
+	t.Parallel()
+	u, g := withQuota(t, charter.FifthRules)
+	c := dial(t, g, nil)
+	const term = 8
+	id := must(c.Grant(t.Context(), term)).ID
+	must(c.Put(t.Context(), "k", "", etcd.WithLease(id)))
+	useUpQuota(t, c)
+	time.Sleep((term + 4) * time.Second) // for the lease to run out, if it does
+	if countOf(t, c, "k") == 0 {
+		t.Fatal("it has ended")
+	}
+	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "quota-mib", Term: "0"})
+	eventually(t, "it ends once it could have been renewed", func() bool { return countOf(t, c, "k") == 0 })
 }

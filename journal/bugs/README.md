@@ -5,6 +5,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Lost data (L)
 
+- [bug-renewals-use-up-the-quota.md](bug-renewals-use-up-the-quota.md): each renewal was a version, so idle locks used up a firm's quota and were lost.
 - [bug-evicted-disk-is-never-salvaged.md](bug-evicted-disk-is-never-salvaged.md): a late disk of an evicted server gave no salvage file, and no word.
 - [bug-second-salvage-undoes-a-delete.md](bug-second-salvage-undoes-a-delete.md): an older salvage file brought back a record whose delete a newer file had confirmed.
 - [bug-revert-deletes-hidden-keys.md](bug-revert-deletes-hidden-keys.md): a revert to JSON lines deleted the records that the access rules had hidden from their reader.
@@ -311,6 +312,12 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Hangs and other broken promises (H)
 
+- [bug-range-txn-starves-on-a-busy-key.md](bug-range-txn-starves-on-a-busy-key.md): a Txn with a range never ended while a key that it compared was busy.
+- [bug-puts-on-one-lease-collapse.md](bug-puts-on-one-lease-collapse.md): puts that shared a lease undid each other's attempts.
+- [bug-standby-fails-after-a-restart.md](bug-standby-fails-after-a-restart.md): a lock's standby was told that its revision was compacted.
+- [bug-neighbour-blocks-a-revoke.md](bug-neighbour-blocks-a-revoke.md): a caller could put its key with another's lease, which its holder then could not revoke.
+- [bug-lock-outlives-its-lost-lease.md](bug-lock-outlives-its-lost-lease.md): one full lease stopped the search for keys whose leases a restore had lost.
+- [bug-lock-fails-but-stays-held.md](bug-lock-fails-but-stays-held.md): a Txn committed before it had room for its listing, and left a lock with no holder.
 - [bug-narrow-gateway-collapses.md](bug-narrow-gateway-collapses.md): a gateway whose link was full served almost nothing.
 - [bug-starved-gateway-collapses.md](bug-starved-gateway-collapses.md): so did one that was short of processor time.
 - [bug-failover-fails-when-a-gateway-wakes.md](bug-failover-fails-when-a-gateway-wakes.md): a gateway that woke refused writes in words that no client repeats.

@@ -14,7 +14,8 @@ Found by an independent, model-run test: `overload-ends-renewed-leases`.
 |---|---|
 | The client or the shard is overloaded | A renewal is `session.Urgent`: it is never shed, needs no room in a window, and leaves first. A gateway has at most 512 under way, so that a flood of them cannot starve other calls |
 | The access log is full, or the disk of kept receipts hangs | Renewals need neither. Their receipts are no longer kept |
-| Too few councillors answer | The count stands still, as in an outage of the shard |
+| Too few councillors answer | None was needed: the watch stops too, and so the count. We added a check, saw its test pass without it, and took it out |
+| The quota is used up | [Renewals use none](bug-renewals-use-up-the-quota.md) |
 | The gateway is cut off | [Its stream ends](bug-renewals-stay-on-a-cut-off-gateway.md) |
 | The term is locked | [Nothing that needs another shard locks it](bug-stopped-shard-ends-a-lease-elsewhere.md) |
 | Anything else | A gateway never ends a lease while it has a renewal in hand, and counts the whole term again after one that fails |

@@ -18,30 +18,30 @@ const (
 type countdown struct {
 	heardAt  time.Duration // by the timer
 	counted  time.Duration
+	hearings hearings
 	leases   map[ID]*count
 	renewing map[ID]int // how many renewals of each this gateway has in hand
 }
 
 type count struct {
-	revision     uint64 // of the renewal
+	revision     uint64 // of its record
+	stamp        uint64 // of the last renewal that is known
+	isStamped    bool
 	term, endsAt time.Duration
 	isEnding     bool
 }
 
-// hear notes that the shard has told of its changes at a time.
-func (c *countdown) hear(now time.Duration) {
+// hear notes that the shard has told of its changes through a revision, at a time.
+func (c *countdown) hear(through uint64, now time.Duration) {
 	gap := now - c.heardAt
 	if c.heardAt = now; 0 <= gap && gap <= longestGap {
 		c.counted += gap
-		return
+	} else {
+		for _, l := range c.leases {
+			c.reprieve(l)
+		}
 	}
-	c.reprieveAll()
-}
-
-func (c *countdown) reprieveAll() {
-	for _, l := range c.leases {
-		c.reprieve(l)
-	}
+	c.hearings.add(through, c.counted)
 }
 
 func (c *countdown) reprieve(l *count) {
@@ -56,14 +56,32 @@ func padded(term time.Duration) time.Duration {
 }
 
 // see notes a lease's record, which the last hearing has brought.
-func (c *countdown) see(id ID, revision uint64, seconds int64) {
+func (c *countdown) see(id ID, revision uint64, value []byte) {
 	if c.leases == nil {
 		c.leases = map[ID]*count{}
 	}
 	if known := c.leases[id]; known == nil || known.revision != revision {
-		term := min(time.Duration(seconds)*time.Second, forever)
-		c.leases[id] = &count{revision: revision, term: term, endsAt: c.counted + padded(term)}
+		term := min(time.Duration(termIn(value))*time.Second, forever)
+		c.leases[id] = &count{revision: revision, stamp: revision, isStamped: isStamped(value), term: term, endsAt: c.counted + padded(term)}
 	}
+}
+
+// restamp counts a lease from a renewal that has left no version.
+func (c *countdown) restamp(id ID, revision, stamp uint64, now time.Duration) {
+	l := c.leases[id]
+	if l == nil || l.revision != revision || l.stamp == stamp {
+		return
+	}
+	since, isKnown := c.hearings.passed(stamp)
+	if !isKnown {
+		since = c.countedBy(now)
+	}
+	l.stamp, l.endsAt = stamp, max(l.endsAt, since+padded(l.term))
+}
+
+// countedBy returns the most that a hearing would have counted by a time.
+func (c *countdown) countedBy(now time.Duration) time.Duration {
+	return c.counted + min(now-c.heardAt, longestGap)
 }
 
 func (c *countdown) beginRenewal(id ID) {
@@ -79,7 +97,7 @@ func (c *countdown) endRenewal(id ID, hasFailed bool, now time.Duration) {
 		delete(c.renewing, id)
 	}
 	if l := c.leases[id]; l != nil && hasFailed && l.term > 0 {
-		l.endsAt = max(l.endsAt, c.counted+min(now-c.heardAt, longestGap)+padded(l.term))
+		l.endsAt = max(l.endsAt, c.countedBy(now)+padded(l.term))
 	}
 }
 
@@ -90,5 +108,5 @@ func (c *countdown) isDue(id ID) bool {
 
 // left returns how long a lease has by this count, without its padding.
 func (c *countdown) left(l *count, now time.Duration) time.Duration {
-	return max(0, l.endsAt-(padded(l.term)-l.term)-c.counted-min(now-c.heardAt, longestGap))
+	return max(0, l.endsAt-(padded(l.term)-l.term)-c.countedBy(now))
 }

@@ -64,7 +64,7 @@ func (b *Book) follow(ctx context.Context, e Expiry) error {
 	if err != nil {
 		return err
 	}
-	if b.take(records, true) == 0 {
+	if b.take(records, revision, true) == 0 {
 		return nil
 	}
 	watcher, err := b.client.Watch(listing, client.Feed{Span: b.termSpan(), After: revision})
@@ -89,7 +89,7 @@ func (b *Book) follow(ctx context.Context, e Expiry) error {
 		for i := range batch.Changes {
 			records = append(records, batch.Changes[i].Record)
 		}
-		if b.take(records, false) == 0 {
+		if b.take(records, batch.Through, false) == 0 {
 			return nil
 		}
 		select {
@@ -100,13 +100,10 @@ func (b *Book) follow(ctx context.Context, e Expiry) error {
 }
 
 // take notes some records of terms, which may be all that there are, and returns the number of leases.
-func (b *Book) take(records []client.Record, areAll bool) int {
+func (b *Book) take(records []client.Record, through uint64, areAll bool) int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.counting.hear(b.timer())
-	if b.client.Isolation() != client.InTouch { // a watch can go on while nobody can write, for want of the councillors
-		b.counting.reprieveAll()
-	}
+	b.counting.hear(through, b.timer())
 	seen := map[ID]bool{}
 	for i := range records {
 		switch id, ok := b.idOf(records[i].Key); {
@@ -115,7 +112,7 @@ func (b *Book) take(records []client.Record, areAll bool) int {
 			delete(b.counting.leases, id)
 		default:
 			seen[id] = true
-			b.counting.see(id, records[i].Revision, termIn(records[i].Value))
+			b.counting.see(id, records[i].Revision, records[i].Value)
 		}
 	}
 	if areAll {
@@ -126,43 +123,47 @@ func (b *Book) take(records []client.Record, areAll bool) int {
 
 // endDue tries once to end each lease that has run out. One that has been renewed meanwhile stays.
 func (b *Book) endDue(ctx context.Context, e Expiry) {
-	due := map[ID]*count{}
+	found := map[ID]*count{}
 	b.mu.Lock()
 	for id, l := range b.counting.leases {
 		if b.counting.isDue(id) {
-			due[id] = l
+			found[id] = l
 		}
 	}
 	b.mu.Unlock()
-	for id, l := range due {
+	for id, l := range found {
 		select {
 		case b.endings <- struct{}{}:
 		case <-ctx.Done():
 			return
 		}
-		if !b.beginEnding(id, l) {
+		due, isDue := b.beginEnding(id, l)
+		if !isDue {
 			<-b.endings
 			continue
 		}
 		b.expiring.Go(func() {
 			defer func() { <-b.endings }()
-			b.expire(ctx, e, id, l)
+			b.expire(ctx, e, id, l, due)
 		})
 	}
 }
 
-// beginEnding reports whether a lease is still due, which it is not if there has been an outage since.
-func (b *Book) beginEnding(id ID, l *count) bool {
+// beginEnding reports whether a lease is still due, which it is not if there has been an outage since. It returns its count as of then.
+func (b *Book) beginEnding(id ID, l *count) (due count, isDue bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	l.isEnding = b.counting.leases[id] == l && b.counting.isDue(id) && b.timer()-b.counting.heardAt <= longestGap
-	return l.isEnding
+	return *l, l.isEnding
 }
 
-func (b *Book) expire(ctx context.Context, e Expiry, id ID, l *count) {
+func (b *Book) expire(ctx context.Context, e Expiry, id ID, l *count, due count) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_, err := b.end(ctx, e.Committer(ctx), id, Unchanged(keyOf(b.terms, id), l.revision), func([][]byte) error { return nil })
+	err := b.ruleOutRenewals(ctx, id, due)
+	if err == nil {
+		_, err = b.end(ctx, e.Committer(ctx), id, Unchanged(keyOf(b.terms, id), l.revision), func([][]byte) error { return nil })
+	}
 	if err == nil || errors.Is(err, ErrNotFound) {
 		return // the watch will tell
 	}
@@ -170,7 +171,7 @@ func (b *Book) expire(ctx context.Context, e Expiry, id ID, l *count) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	l.isEnding = false
-	if !errors.Is(err, client.ErrOverloaded) { // whatever else has stopped this may have stopped its renewals
+	if !errors.Is(err, errRenewed) && !errors.Is(err, client.ErrOverloaded) { // whatever else has stopped this may have stopped its renewals
 		b.counting.reprieve(l)
 	}
 }

@@ -1,6 +1,6 @@
 // Package lease keeps etcd's leases as ordinary records, under a prefix that only their firm may write. All are in one shard.
 //
-//	term/ID   the lease's term in seconds, or 0 once it is closing. Each renewal writes it again.
+//	term/ID   the lease's term in seconds, or 0 once it is closing. Each renewal stamps it (stamps.go), or before rules 6 writes it again.
 //	keys/ID   the keys that may have the lease. Each put with the lease writes it again, in the put's transaction.
 //
 // A key has the lease for as long as its value's salt names it ([session.LeaseIn]). A lease ends in one transaction with those keys.
@@ -23,6 +23,7 @@ import (
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/tuning"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // An ID names a lease within its firm.
@@ -60,6 +61,7 @@ type Book struct {
 	self        *charter.Member
 	prefix      string // of all the firm's keys for leases
 	terms, keys string
+	trial       string // a key that is put only to see whether the quota allows that
 	wake        chan struct{}
 	endings     chan struct{} // a place for each that is under way
 	renewals    chan struct{} // likewise
@@ -75,7 +77,7 @@ func NewBook(c *client.Client, self *charter.Member) *Book {
 	tagged := c.Charter().LeasesOf(self.Firm)
 	prefix, _, _ := strings.Cut(tagged, "{")
 	return &Book{
-		client: c, self: self, prefix: prefix, terms: tagged + "term/", keys: tagged + "keys/",
+		client: c, self: self, prefix: prefix, terms: tagged + "term/", keys: tagged + "keys/", trial: tagged + "trial",
 		wake: make(chan struct{}, 1), endings: make(chan struct{}, mostEndings), renewals: make(chan struct{}, mostRenewals),
 		timer: tuning.StartTimer(),
 	}
@@ -99,6 +101,9 @@ type Lease struct {
 	ID       ID
 	Term     int64  // in seconds
 	Revision uint64 // at which it was so
+
+	written   uint64 // the revision of its record
+	isStamped bool
 }
 
 // Grant makes a lease. With an ID of 0 it draws one.
@@ -111,14 +116,14 @@ func (b *Book) Grant(w Writer, id ID, term int64) (Lease, error) {
 	}
 	term = max(term, MinTerm)
 	defer b.rouse()
-	wrote, err := w.Write(client.Op{Kind: client.Put, Key: keyOf(b.terms, id), Value: strconv.AppendInt(nil, term, 10), If: true})
+	wrote, err := w.Write(client.Op{Kind: client.Put, Key: keyOf(b.terms, id), Value: b.termValue(term), If: true})
 	switch {
 	case err != nil:
 		return Lease{}, err
 	case wrote.Conflict:
 		return Lease{}, ErrExists
 	}
-	return Lease{id, term, wrote.Index}, nil
+	return Lease{ID: id, Term: term, Revision: wrote.Index}, nil
 }
 
 // Renew begins a lease's term again. Given what the last renewal returned, and not only an ID, it usually needs no read.
@@ -161,13 +166,26 @@ func (b *Book) tryRenewal(w Writer, l Lease) (Lease, error) {
 		if err != nil {
 			return unknown, err
 		}
-		l.Term, l.Revision = termIn(got.Value), got.Revision
+		l.Term, l.written, l.isStamped = termIn(got.Value), got.Revision, isStamped(got.Value)
 	}
-	wrote, err := w.Write(session.Urgent(client.Op{Kind: client.Put, Key: key, Value: strconv.AppendInt(nil, l.Term, 10), If: true, Expect: l.Revision}))
+	if l.isStamped {
+		stamped, err := w.Write(b.aboutStamp(l.ID, reference.RenewSuffix, l.written))
+		if err != nil {
+			return unknown, err
+		}
+		if stamped.Repeated {
+			l.Revision = stamped.Index
+			b.noteStamp(l.ID, l.written, stamped.Index)
+			return l, nil
+		}
+	}
+	// A new version also waits for any lock, and undoes a seal.
+	value := b.termValue(l.Term)
+	wrote, err := w.Write(session.Urgent(client.Op{Kind: client.Put, Key: key, Value: value, If: true, Expect: l.written}))
 	if err != nil || wrote.Conflict {
 		return unknown, err
 	}
-	l.Revision = wrote.Index
+	l.Revision, l.written, l.isStamped = wrote.Index, wrote.Index, isStamped(value)
 	return l, nil
 }
 
@@ -189,7 +207,10 @@ func (b *Book) Find(ctx context.Context, id ID) (l Lease, left int64, err error)
 	if err != nil {
 		return l, 0, err
 	}
-	l = Lease{id, termIn(got.Value), got.Index}
+	l = Lease{ID: id, Term: termIn(got.Value), Revision: got.Index}
+	if isStamped(got.Value) && b.client.Isolation() == client.InTouch {
+		_ = b.seal(ctx, id, got.Revision, noStamp) // only to hear of renewals at other gateways. Without that it seems to have less left
+	}
 	return l, b.secondsLeft(id, got.Revision, l.Term), nil
 }
 
