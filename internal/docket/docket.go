@@ -87,7 +87,7 @@ type Docket struct {
 	notices  map[charter.ID]map[charter.Firm]bool // who says that there is a proof against each server
 	firms    map[charter.Firm]*firm
 	demands  []*demand // that are open, oldest first
-	settled  map[frame.Topic]time.Duration
+	settled  map[frame.Topic]settlement
 	summoned map[charter.ID]time.Duration // when a server may next be
 
 	roll             roll
@@ -99,7 +99,7 @@ type Docket struct {
 func Open(cfg Config) (*Docket, error) {
 	d := &Docket{
 		cfg: cfg, exposed: map[charter.ID]bool{}, firms: map[charter.Firm]*firm{}, turn: int(cfg.Signer.Member),
-		settled: map[frame.Topic]time.Duration{}, summoned: map[charter.ID]time.Duration{}, notices: map[charter.ID]map[charter.Firm]bool{},
+		settled: map[frame.Topic]settlement{}, summoned: map[charter.ID]time.Duration{}, notices: map[charter.ID]map[charter.Firm]bool{},
 	}
 	labels, err := cfg.Shelf.List()
 	labels = slices.DeleteFunc(labels, func(l Label) bool { return l.Name == Unjudged })
@@ -220,7 +220,7 @@ func (d *Docket) lacks(t frame.Topic) bool {
 	case t.Charge == frame.Guilty:
 		return !d.exposed[t.Server]
 	case t.Charge != frame.Lost:
-		return d.mayAccuse(t.Server) && d.settled[t] == 0 && !d.isOpen(t.Server, t.Charge) && d.watches(t.Server)
+		return d.mayAccuse(t.Server) && !d.isSettled(t) && !d.isOpen(t.Server, t.Charge) && d.watches(t.Server)
 	}
 	losses := 0
 	for _, e := range d.exhibits {

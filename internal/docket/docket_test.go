@@ -33,6 +33,21 @@ type world struct {
 	isCut   func(a, b charter.ID) bool
 	sent    func(from, to charter.ID) // or nil
 	demands int                       // that were sent
+	delay   time.Duration             // by which each frame takes longer
+}
+
+// after does something a tick and some time from now.
+func (w *world) after(d time.Duration, f func()) {
+	due := w.now + d
+	var look func()
+	look = func() {
+		if w.now < due {
+			w.pending = append(w.pending, look)
+		} else {
+			f()
+		}
+	}
+	w.pending = append(w.pending, look)
 }
 
 type host struct {
@@ -59,7 +74,7 @@ func (h host) Send(to transport.Peer, f frame.Frame) {
 	if err != nil || h.isCut(h.self, to.Member) || h.isCut(to.Member, h.self) {
 		return
 	}
-	h.pending = append(h.pending, func() {
+	h.after(h.delay, func() {
 		from := transport.Peer{Member: h.self}
 		d, isDemand := f.(*frame.Demand)
 		if !isDemand || d.Demand.Accused() != to.Member {
@@ -230,5 +245,29 @@ func TestAnOutageInALargeUnionConcernsOnlyAFewServers(t *testing.T) {
 		if d.State(7) != docket.Trusted {
 			t.Errorf("server %d still suspects one that is back", id)
 		}
+	}
+}
+
+// Each server keeps summoning six others while every frame takes a second. No link is cut, and everyone answers.
+func TestLateAnswersMakeLittleWorkAndThatEndsWithThem(t *testing.T) {
+	const servers, peers, seconds, mostEachSecond = 40, 6, 30, 30
+	w, frames := newWorldOf(t, servers), 0
+	w.delay, w.sent = time.Second, func(_, _ charter.ID) { frames++ }
+	for range seconds {
+		for id := range charter.ID(servers) {
+			for i := range charter.ID(peers) {
+				w.dockets[id+1].Summon((id+i+1)%servers+1, 0)
+			}
+		}
+		w.run(time.Second)
+		w.want(t, docket.Trusted)
+	}
+	if each := frames / servers / seconds; each > mostEachSecond {
+		t.Errorf("each server has sent %d frames a second", each)
+	}
+	w.run(10 * time.Second)
+	frames = 0
+	if w.run(10 * time.Second); frames > 0 {
+		t.Errorf("%d frames were sent over ten seconds after the last summons", frames)
 	}
 }

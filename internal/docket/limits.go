@@ -8,8 +8,10 @@ const (
 	gossipEvery = time.Second
 	// pullEvery is how often one firm's members may be asked for evidence.
 	pullEvery = 200 * time.Millisecond
-	// deliverEvery is how often an open demand is sent again, and overdueEvery how often once it is overdue.
-	deliverEvery, overdueEvery = 500 * time.Millisecond, 2 * time.Second
+	// deliverEvery is how often an open demand is sent to its server again.
+	deliverEvery = 2 * time.Second
+	// relaysApart is the longest time between two calls on witnesses, in units of the charter's patience.
+	relaysApart = 2
 	// summonEvery is how often a member may summon one server.
 	summonEvery = 5 * time.Second
 	// settledFor is how long a demand that was answered is not pulled again.
