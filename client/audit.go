@@ -331,7 +331,9 @@ func (a *auditor) skipsWhatIsOwed(x *frame.Excerpt) bool {
 	if x.Segment.From.Index <= a.last() || a.server != a.walked {
 		return false
 	}
-	return time.Until(audit.OwedUntil(c, a.server, x)) > c.Charter().Limits().Patience
+	var now time.Time
+	a.client.call(func() { now = a.client.session.Docket().Present() })
+	return audit.OwedUntil(c, a.server, x).Sub(now) > c.Charter().Limits().Patience
 }
 
 // last returns the index of the newest entry that has been replayed.

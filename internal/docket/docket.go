@@ -27,6 +27,7 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -56,6 +57,8 @@ type Config struct {
 	Signer  charter.Signer
 	Shelf   Shelf
 	Logger  *slog.Logger
+	// Latest, if set, returns the upper end of this member's interval of the union's time, or 0.
+	Latest func() reference.Time
 	// Expose, if set, is called once for each server against which there is a proof.
 	Expose func(charter.ID)
 	// Publish, if set, is then given that proof.

@@ -17,7 +17,7 @@ func (n *Node) openEvidence() (err error) {
 	setup, signer := &n.setup, charter.NewSigner(n.charter(), n.setup.Key)
 	n.docket, err = docket.Open(docket.Config{
 		Host: setup.Host, Checker: setup.Checker, Signer: signer, Shelf: shelf{n}, Logger: setup.Logger, Expose: n.shared.Peers.Expose,
-		Publish: setup.Publish,
+		Publish: setup.Publish, Latest: n.shared.Latest,
 		Refutes: func(v *epoch.Vouch) bool { return n.witness.Refutes(v) },
 	})
 	n.witness = witness.New(witness.Config{

@@ -21,7 +21,11 @@ func (s *Session) openDocket(shelf docket.Shelf) (err error) {
 		shelf = docket.Memory{}
 	}
 	s.restoreHandIns(shelf)
-	s.docket, err = docket.Open(docket.Config{Host: docketHost{s.host, s}, Checker: s.checker, Signer: s.signer, Shelf: shelf, Logger: s.logger})
+	latest := func() reference.Time {
+		t, _ := s.clock().Latest(s.host.Now())
+		return t
+	}
+	s.docket, err = docket.Open(docket.Config{Host: docketHost{s.host, s}, Checker: s.checker, Signer: s.signer, Shelf: shelf, Logger: s.logger, Latest: latest})
 	return err
 }
 

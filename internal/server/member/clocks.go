@@ -27,6 +27,12 @@ func (s *Server) Latest() reference.Time {
 	return latest
 }
 
+// SteadyTime returns the time by which ledgers and garbage are dropped: see [clock.Steady].
+func (s *Server) SteadyTime() reference.Time {
+	now := s.Now()
+	return s.steady.Read(now, s.Wall(), s.Clock.Earliest(now), s.Checker.Charter().Limits().Retention)
+}
+
 // highestIn returns the highest time that a request could bring into the shard's state: a floor, a birth or a stamp.
 func (s *Server) highestIn(q *reference.Request) reference.Time {
 	if q.Step == nil {

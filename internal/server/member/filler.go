@@ -139,7 +139,7 @@ func (f *filler) tick() {
 		m.deletedIn = m.epoch
 		m.save()
 	case m.state != Frozen && !f.isUnproven() && m.copy.Ran().Index > 0: // a ledger grows with no seat too
-		m.copy.Truncate(reference.TimeOf(min(m.clock(), m.copy.Clock()).Wall().Add(-limits.Retention)))
+		m.copy.Truncate(reference.TimeOf(min(m.srv.SteadyTime(), m.copy.Clock()).Wall().Add(-limits.Retention)))
 	}
 }
 
