@@ -27,7 +27,7 @@ func (s *Server) Latest() reference.Time {
 	return latest
 }
 
-// SteadyTime returns the time by which ledgers and garbage are dropped: see [clock.Steady].
+// SteadyTime returns the time by which ledgers are dropped: see [clock.Steady].
 func (s *Server) SteadyTime() reference.Time {
 	now := s.Now()
 	return s.steady.Read(now, s.Wall(), s.Clock.Earliest(now), s.Checker.Charter().Limits().Retention)

@@ -3,6 +3,7 @@ package store
 import (
 	"math"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -147,7 +148,10 @@ func (c *Copy) sweep(now reference.Time, budget int) (cost int) {
 	if c.fill != nil { // its root may name any of them: see isStoredRecord
 		h.Versions = 0
 	}
-	early := uint64(c.stored.clock - min(c.stored.clock, now)) // this server's own clock must have got there too
+	var early uint64
+	if c.store.checker.Charter().Rules() < charter.FifthRules { // the horizon goes by the shard's clock and not by age, so this server's must have got there too
+		early = uint64(c.stored.clock - min(c.stored.clock, now))
+	}
 	before := [queues]uint64{ofLedger: never.at, ofFill: never.at, ofValues: h.Values - min(h.Values, early), ofVersions: h.Versions - min(h.Versions, early)}
 	for q := range queues {
 		if cost < budget && c.isDue(q, before[q]) {
