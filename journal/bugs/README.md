@@ -226,6 +226,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Accountability and security (A)
 
+- [bug-clock-jump-leaves-honest-suspected.md](bug-clock-jump-leaves-honest-suspected.md): ledgers and garbage went by wall clocks, which left honest servers suspected, or kept garbage for a day.
 - [bug-crash-loses-access-log-lines.md](bug-crash-loses-access-log-lines.md): a crash lost the lines of acknowledged writes.
 - [bug-stale-listing-goes-unproven.md](bug-stale-listing-goes-unproven.md): a claim of another incarnation no longer counts. Open: it is not proven either.
 - [bug-false-salt-denies-a-write.md](bug-false-salt-denies-a-write.md): a history took its salts on one server's word.
@@ -312,6 +313,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Hangs and other broken promises (H)
 
+- [bug-challenges-feed-on-delay.md](bug-challenges-feed-on-delay.md): each late demand was relayed again and again, so a large union did not settle.
 - [bug-range-txn-starves-on-a-busy-key.md](bug-range-txn-starves-on-a-busy-key.md): a Txn with a range never ended while a key that it compared was busy.
 - [bug-puts-on-one-lease-collapse.md](bug-puts-on-one-lease-collapse.md): puts that shared a lease undid each other's attempts.
 - [bug-standby-fails-after-a-restart.md](bug-standby-fails-after-a-restart.md): a lock's standby was told that its revision was compacted.
