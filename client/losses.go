@@ -17,12 +17,12 @@ type loss struct {
 	dated, firstNew uint64
 }
 
-// lossesOf returns one for each recovery that names a base, unless that is a successor's which has every write. A survivor has them all too.
+// lossesOf returns one for each recovery that names a base. A survivor has every write.
 // A recovery lapses by wall clocks, of which revisions may be ahead.
 func lossesOf(c *charter.Charter, ahead time.Duration) map[charter.Shard][]*loss {
 	losses := map[charter.Shard][]*loss{}
 	for shard := range charter.Shard(c.Shards()) {
-		for _, r := range ranking.LossyRestores(c, shard) {
+		for _, r := range ranking.Restores(c, shard) {
 			dated, lapsed := reference.TimeOf(r.Time), reference.TimeOf(r.Time.Add(closing.RecoveryLapse+r.Lease+ahead))
 			losses[shard] = append(losses[shard], &loss{base: r.BaseIndex, dated: uint64(dated), firstNew: uint64(lapsed)})
 		}

@@ -49,14 +49,14 @@ func TestOnlyALossyRecoveryPutsADeleteInDoubt(t *testing.T) {
 		charter *charter.Charter
 		unsure  []int
 	}{
-		"a whole successor":             {succeed("0/1/whole"), nil},
+		"a whole successor":             {succeed("0/1/whole"), []int{-20, -5, 5}}, // its disks may be old snapshots
 		"a survivor":                    {chartertest.Amended(c, survive), nil},
 		"a successor from backups":      {succeed("0/1"), []int{-20, -5, 5}},
 		"a restore":                     {chartertest.Amended(c, restore), []int{-20, -5, 5}},
 		"a restore and then a survivor": {chartertest.Amended(chartertest.Amended(c, restore), survive), []int{-20, -5, 5}},
 	} {
 		s := &TearSearch{losses: lossesOf(test.charter, 0)}
-		for _, l := range s.losses[1] { // the drafter's clock was ten minutes slow
+		for _, l := range slices.Concat(s.losses[0], s.losses[1]) { // the drafter's clock was ten minutes slow
 			l.narrow(&reference.Version{Index: 90, Revision: at(-10)})
 			l.narrow(&reference.Version{Index: 91, Revision: at(10)})
 		}

@@ -39,7 +39,8 @@ type TearSearch struct {
 // shardsAtOnce is how many shards' histories are read at a time.
 const shardsAtOnce = 32
 
-// Torn finds the transactions after a revision that a `recover` or a restore has torn. It goes back no further than histories are kept.
+// Torn finds the transactions after a revision that a `recover` or a restore has torn. It goes back as far as versions are kept,
+// which no term tells: a key's newest version stays for ever, and no version ages during an outage.
 // The client must have the right to read every key.
 //
 // Each version names the shards on which its transaction wrote, and no two transactions have one revision. So a first pass over all
@@ -49,7 +50,7 @@ func (c *Client) Torn(ctx context.Context, after uint64) (*TearSearch, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &TearSearch{After: min(max(after, through-min(through, uint64(c.Charter().Limits().History))), through), Through: through, Unchecked: map[charter.Shard]uint64{}}
+	s := &TearSearch{After: min(after, through), Through: through, Unchecked: map[charter.Shard]uint64{}}
 	s.losses = lossesOf(c.Charter(), max(0, time.Until(reference.Time(through).Wall())))
 	unseen := map[uint64]int{} // shards, by revision
 	err = c.eachPart(ctx, s, func(revision uint64, versions []*reference.Version) {
@@ -143,8 +144,8 @@ func (c *Client) eachPart(ctx context.Context, s *TearSearch, take func(revision
 // It returns the highest revision of a version that is not kept, or 0.
 func (c *Client) eachVersion(ctx context.Context, shard charter.Shard, s *TearSearch, take func(*reference.Version)) (unkept uint64, err error) {
 	q := reference.Query{Spans: reference.Spans{reference.Prefix(nil)}, After: s.After, Through: s.Through}
-	if c.Charter().NewestRecovery(shard) != nil {
-		q.After = 0 // nor does it say which keys have changed since then
+	if c.Charter().NewestRecovery(shard) != nil || s.Through-s.After > uint64(c.Charter().Limits().History) {
+		q.After = 0 // nor does it say which keys have changed since then, and no shard may for so old a revision
 	}
 	for start := ""; start != reference.EndOfKeys; {
 		page, err := c.Page(ctx, shard, q, start)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -45,7 +46,7 @@ func archiveFlags(cmd *cobra.Command) (find func(dirs []string) (*archive.Archiv
 func windowFlags(cmd *cobra.Command) (find func(dirs []string) (*archive.Archives, error)) {
 	var since, until time.Time
 	formats, findAll := []string{time.DateOnly, time.RFC3339}, archiveFlags(cmd)
-	cmd.Flags().TimeVar(&since, "since", since, formats, "read only files from this `DAY` or time on, such as 2027-03-01; two days have all that it takes to rebuild or export")
+	cmd.Flags().TimeVar(&since, "since", since, formats, "read only files from this `DAY` or time on, such as 2027-03-01, and the earlier ones that those need")
 	cmd.Flags().TimeVar(&until, "until", until, formats, "read only files from before this `DAY` or time")
 	return func(dirs []string) (*archive.Archives, error) {
 		if !until.IsZero() && !since.Before(until) {
@@ -177,6 +178,7 @@ the archives end. It has the shards of the server's home, and any others in its 
 Give every firm's archives of those shards, since any one may have the last second.
 It runs all entries of the charter's history term again. With --since two days ago it is faster,
 and the shards then lack the older versions, which stay in the archives.
+The exit status is 1 if a gap keeps it from using later writes. COPY is made all the same.
 See docs/operate/recovering.md.`,
 	}
 	var name, out string
@@ -192,7 +194,7 @@ See docs/operate/recovering.md.`,
 		if err != nil {
 			return err
 		}
-		a.Load(shards)
+		a.LoadEnough(shards)
 		m, err := backup.FromArchives(a, name, shards, out)
 		if err != nil {
 			return err
@@ -202,7 +204,11 @@ See docs/operate/recovering.md.`,
 			text += fmt.Sprintf("It LACKS shards %s, which no archive here has from their first entries or from a checkpoint.\n", gateway.ListShards(m.Unreceipted))
 		}
 		fmt.Fprint(cmd.ErrOrStderr(), describeFindings(a.Findings()))
-		return cli.Report(cmd, m, text)
+		if !slices.ContainsFunc(a.Findings(), func(f archive.Finding) bool { return f.Kind == archive.Gap }) {
+			return cli.Report(cmd, m, text)
+		}
+		text += "It STOPS SHORT of later writes that the archives have. Use it only if no other archive or older day can be had.\n"
+		return cmp.Or[error](cli.Report(cmd, m, text), cli.Finding(exitError))
 	}
 	return cmd
 }

@@ -169,6 +169,9 @@ An archive has all records, whatever the access rules say.`,
 		if *out == "-" {
 			return write(cmd.OutOrStdout())
 		}
+		if err := cli.CheckReplace(*out, cli.Export); err != nil {
+			return err
+		}
 		if err := durable.StreamFile(*out, write, 0o600); err != nil {
 			return err
 		}

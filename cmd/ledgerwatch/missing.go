@@ -33,12 +33,16 @@ disaster. The gateway must have run with --keep-receipts. The exit status is 1 i
 				return err
 			}
 			all.Since, all.Next, all.Checked, all.Writes = page.Since, page.Next, all.Checked+page.Checked, append(all.Writes, page.Writes...)
+			all.Unreadable += page.Unreadable
 		}
 		which := "whose receipts this gateway has kept"
 		if *since != "" {
 			which += " since " + all.Since.Format(time.RFC3339)
 		}
 		text := fmt.Sprintf("Of %d writes %s, %d are missing.\n", all.Checked, which, len(all.Writes))
+		if all.Unreadable > 0 {
+			text += fmt.Sprintf("%d were not checked, since it may not read their keys. No restore has touched their shards.\n", all.Unreadable)
+		}
 		if len(all.Writes) == 0 {
 			return cli.Report(cmd, all, text)
 		}
@@ -47,7 +51,7 @@ disaster. The gateway must have run with --keep-receipts. The exit status is 1 i
 		for _, w := range all.Writes {
 			note := ""
 			if w.Unsure {
-				note = "its history cannot be read that far back, so it may be there"
+				note = "it may be there: this gateway may not read the key, or not that far back"
 			}
 			rows = append(rows, fmt.Sprintf("%s\t%s\t%+q\t%d\t%s", w.Time.Format(time.RFC3339), w.Op, w.Key, w.Revision, note))
 		}

@@ -44,6 +44,9 @@ func WriteFile(path string, content []byte) error {
 		_, err := os.Stdout.Write(content) // nor must the file that a shell has opened as /dev/stdout
 		return errors.Join(err, os.Stdout.Sync())
 	}
+	if err := CheckReplace(path, kindOf(content)); err != nil {
+		return err
+	}
 	target, err := followLink(path)
 	if err == nil {
 		err = durable.WriteFile(target, content, 0o644)

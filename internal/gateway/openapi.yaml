@@ -626,6 +626,7 @@ components:
         create_revision: {$ref: "#/components/schemas/Revision"}
         version: {type: integer, description: "The number of writes since the key was created. It leaps at the first put after a restore."}
         writer: {type: string, description: The client that signed this write.}
+        leased: {type: boolean, description: "It was put with a lease. Only beside its value."}
     Listing:
       type: object
       required: [revision, records, more]
@@ -714,6 +715,7 @@ components:
       properties:
         since: {type: string, format: date-time}
         checked: {type: integer}
+        unreadable: {type: integer, description: "Those among them that were not checked, since the gateway may not read their keys. Their shards were never restored."}
         next: {type: string, description: Absent on the last page.}
         missing:
           type: array

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway/front"
@@ -39,6 +40,7 @@ type Version struct {
 type historian struct {
 	trails  trail.Reader
 	client  *client.Client
+	self    charter.ID
 	archive Archive // nil unless receipts are kept
 	timeout time.Duration
 	reads   chan struct{} // has a token for each read of the archive that is under way

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"path/filepath"
+
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/recovery/archive"
 )
@@ -10,7 +12,9 @@ func (cfg *Config) startArchive(checker *charter.Checker) *archive.Writer {
 	if cfg.Archive == "" {
 		return nil
 	}
-	return archive.Start(archive.Config{Dir: cfg.Archive, Checker: checker, Signer: charter.NewSigner(cfg.Charter, cfg.Key), Logger: cfg.Logger})
+	return archive.Start(archive.Config{
+		Dir: cfg.Archive, Note: filepath.Join(cfg.Dir, "archived-in"), Checker: checker, Signer: charter.NewSigner(cfg.Charter, cfg.Key), Logger: cfg.Logger,
+	})
 }
 
 // openArchive has the archive, if there is one, told of every entry that is run.

@@ -19,7 +19,7 @@ const archivesID = "0000000000000000"
 func ExportArchives(ctx context.Context, w io.Writer, a *archive.Archives, prefix []byte, revision uint64) (_ *export.Report, err error) {
 	c, spans := a.Charter(), reference.Prefix(prefix)
 	shards := spans.Shards(c)
-	if a.Load(shards); revision == 0 {
+	if a.LoadEnough(shards); revision == 0 {
 		if revision, err = a.Settled(shards); err != nil {
 			return nil, err
 		}

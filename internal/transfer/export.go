@@ -12,6 +12,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/cli"
 	"quayside.example/ledgerwatch/internal/durable"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/reference"
@@ -32,6 +33,9 @@ type ExportOptions struct {
 func (g *Gateway) Export(ctx context.Context, o ExportOptions) (*export.Report, error) {
 	if info, err := os.Stat(o.Path); o.Path == "-" || err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("an export can go only to a plain file, and %s is none", o.Path)
+	}
+	if err := cli.CheckReplace(o.Path, cli.Export); err != nil {
+		return nil, err
 	}
 	if !o.Part.IsValid() || o.Part.Of > g.charter().Shards() {
 		return nil, fmt.Errorf("there is no part %s of %d shards", o.Part, g.charter().Shards())

@@ -88,6 +88,9 @@ func (s *spool) take(l *line) error {
 	if !c.May(s.client, charter.Read, key) || !c.May(s.client, right, key) {
 		return gateway.Denied.Because("the access rules do not let this gateway both read and %s the key %q", right, key)
 	}
+	if opens := string(l.value()) == "0" && l.Past == nil; c.IsInBooks(key) && !opens { // a history would lie in the book too
+		return gateway.Denied.Because("no import can write the key: %v", reference.ErrOnlyAdds(key))
+	}
 	// Only an export may bring other reserved keys, with their histories: a move must leave no record behind.
 	isBookkeeping := export.IsBookkeeping(key, uint32(len(l.value())))
 	if export.IsReserved(key) && l.Past == nil && (!isBookkeeping || isBookmark(key)) {

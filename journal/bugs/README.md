@@ -5,6 +5,10 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Lost data (L)
 
+- [bug-forbidden-import-writes-half.md](bug-forbidden-import-writes-half.md): an import into a book wrote the payments without the accounts, and an `--out` replaced a private key.
+- [bug-backup-drops-the-salvage-file.md](bug-backup-drops-the-salvage-file.md): a backup left out the only copy of salvaged writes, and was labelled with an older format.
+- [bug-archive-without-its-mount.md](bug-archive-without-its-mount.md): a server whose archive's device was not mounted wrote to the root disk, with no warning.
+- [bug-rebuild-since-drops-the-last-day.md](bug-rebuild-since-drops-the-last-day.md): a late `--since`, days in a second folder, or one wrong clock cost a rebuild its writes or histories.
 - [bug-renewals-use-up-the-quota.md](bug-renewals-use-up-the-quota.md): each renewal was a version, so idle locks used up a firm's quota and were lost.
 - [bug-evicted-disk-is-never-salvaged.md](bug-evicted-disk-is-never-salvaged.md): a late disk of an evicted server gave no salvage file, and no word.
 - [bug-second-salvage-undoes-a-delete.md](bug-second-salvage-undoes-a-delete.md): an older salvage file brought back a record whose delete a newer file had confirmed.
@@ -134,6 +138,9 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Wrong answers (W)
 
+- [bug-verify-blames-a-crashed-server.md](bug-verify-blames-a-crashed-server.md): a crash, a seat that came back and an abandoned successor each made an honest archive look cut or damaged.
+- [bug-torn-forgets-after-an-outage.md](bug-torn-forgets-after-an-outage.md): `torn` missed tears after a long outage or in a successor from snapshots, and `missing` listed sound credits.
+- [bug-archive-export-at-a-lost-revision.md](bug-archive-export-at-a-lost-revision.md): after a restore, an export at an old revision split payments with no word.
 - [bug-batch-ignores-its-idempotency-key.md](bug-batch-ignores-its-idempotency-key.md): the repeat of a short payment was paid.
 - [bug-policy-denies-a-paid-repeat.md](bug-policy-denies-a-paid-repeat.md): a gateway's policy denied before it looked for the record.
 - [bug-untaken-branch-escapes-the-rules.md](bug-untaken-branch-escapes-the-rules.md): the books did not bind a branch that a compared value passed over.

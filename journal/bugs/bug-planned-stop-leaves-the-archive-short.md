@@ -12,4 +12,6 @@
 
 **Cost.** A stop waits for two more files, and for longer if the archive lags. A server whose archive is broken exits with 1.
 
+**What else was tried.** At first a server whose peers had all stopped waited in vain, since it then ticks nothing. It now ticks its archive while it is leaving.
+
 **Test.** `TestAPlannedStopFinishesAnArchiveThatLags`, `TestAPlannedStopFailsIfItCannotFinishTheArchive`. The script no longer makes the archive lag, so only these show the wait.

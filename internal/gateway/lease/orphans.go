@@ -83,7 +83,7 @@ func (s *sweep) save() error {
 func (s *sweep) noteRestores(ctx context.Context) error {
 	c, areAllSeen := s.client.Charter(), true
 	for shard := charter.Shard(0); c.Version() != s.version && int(shard) < c.Shards(); shard++ {
-		unseen := slices.DeleteFunc(ranking.LossyRestores(c, shard), func(r *charter.Recovery) bool {
+		unseen := slices.DeleteFunc(ranking.Restores(c, shard), func(r *charter.Recovery) bool {
 			return r.Era <= s.seen[shard] || c.At(r.Era).Rules() < charter.FifthRules // there were no leases
 		})
 		if len(unseen) == 0 {

@@ -31,7 +31,7 @@ type Archives struct {
 	findings map[Finding]bool
 }
 
-// An archive is one directory.
+// An archive is one directory, or several that continue each other.
 type archive struct {
 	dir     string
 	volumes []volume
@@ -48,8 +48,14 @@ type shelf struct {
 	sections []*stored // by the entries with which they begin
 	images   []*image  // whole ones, newest first
 	settled  map[spot]uint64
-	markedAt time.Time          // of the last file with a mark
 	dates    map[spot]time.Time // of the last with a mark at each spot
+	// restoredTo is the last receipt that [Archives.Restore] has reached, or nil.
+	restoredTo *restored
+}
+
+type restored struct {
+	spot
+	clock time.Time
 }
 
 // A spot is an entry in an era.
@@ -84,7 +90,29 @@ func Find(c *charter.Charter, dirs ...string) (*Archives, error) {
 		return nil, errors.New("no archive here is of the charter's union: check the charter, and after a succession give the newest")
 	}
 	a.checker = charter.NewChecker(c)
+	a.join()
 	return a, nil
+}
+
+// join makes one archive of the folders that continue each other, as when a firm has moved its older days to other storage.
+// Each day's image builds on those before it.
+func (a *Archives) join() {
+	endedBy := map[wire.Hash]*archive{}
+	byBeginning := slices.SortedFunc(slices.Values(a.each), func(x, y *archive) int { return x.volumes[0].began.Compare(y.volumes[0].began) })
+	for _, one := range byBeginning { // a file that cannot be read joins nothing, and is noted when it is loaded
+		if first, err := readHead(one.volumes[0].file(0), a.Charter()); err == nil && endedBy[first.previous] != nil {
+			earlier := endedBy[first.previous]
+			delete(endedBy, first.previous)
+			one.dir, one.volumes = earlier.dir+" + "+one.dir, slices.Concat(earlier.volumes, one.volumes)
+			a.each = slices.DeleteFunc(a.each, func(other *archive) bool { return other == earlier })
+		}
+		v := one.volumes[len(one.volumes)-1]
+		if places, _ := v.places(); len(places) > 0 {
+			if last, err := readHead(v.file(places[len(places)-1]), a.Charter()); err == nil {
+				endedBy[last.hash] = one
+			}
+		}
+	}
 }
 
 // findIn passes over only what it can see to be no archive. A folder that it cannot list may have the newest writes.
@@ -199,6 +227,8 @@ func (a *Archives) shelf(s charter.Shard) *shelf {
 func (a *Archives) load(one *archive, isWanted func(charter.Shard) bool) (blocks []*stored) {
 	var number, unread uint64
 	var previous wire.Hash
+	// Files of a successor that the charter lacks were abandoned, if the server has gone on in this union. If not, the charter is old.
+	rivals := map[*file]error{}
 	one.files = 0
 	for i, v := range one.volumes {
 		places, err := a.window.placesIn(one.volumes, i)
@@ -208,11 +238,15 @@ func (a *Archives) load(one *archive, isWanted func(charter.Shard) bool) (blocks
 		for _, place := range places {
 			f := &file{path: v.file(place), archive: one}
 			h, err := readHead(f.path, a.Charter())
-			if err != nil {
+			if errors.Is(err, errRival) {
+				rivals[f] = err
+				continue
+			} else if err != nil {
 				a.noteFile(f, err)
 				unread++
 				continue
 			}
+			clear(rivals)
 			f.time = h.time
 			isBefore, isAfter := a.window.isBefore(h.time), a.window.isAfter(h.time)
 			blocks = append(blocks, slices.DeleteFunc(h.storedIn(f), func(k *stored) bool {
@@ -238,6 +272,9 @@ func (a *Archives) load(one *archive, isWanted func(charter.Shard) bool) (blocks
 			a.takeMarks(&h.head, isWanted)
 		}
 	}
+	for f, err := range rivals {
+		a.noteFile(f, err)
+	}
 	return blocks
 }
 
@@ -248,16 +285,17 @@ func (one *archive) take(h *signedHead, c *charter.Charter) {
 	one.server, one.last, one.isClosed = c.Of(h.union).Member(h.server).Name, h.time, h.isLast
 }
 
+// mostAhead is how far beyond the reader's clock a file's date is still believed.
+const mostAhead = time.Hour
+
 func (a *Archives) takeMarks(h *head, isWanted func(charter.Shard) bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, m := range h.marks {
 		if at := (spot{m.era, m.index}); m.settled > 0 && isWanted(m.shard) {
 			s := a.shelf(m.shard)
-			if s.settled[at] = max(s.settled[at], m.settled); h.time.After(s.markedAt) {
-				s.markedAt = h.time
-			}
-			if h.time.After(s.dates[at]) {
+			s.settled[at] = max(s.settled[at], m.settled)
+			if isMisdated := time.Until(h.time) > mostAhead; !isMisdated && h.time.After(s.dates[at]) {
 				s.dates[at] = h.time
 			}
 		}
@@ -284,6 +322,7 @@ func (a *Archives) Servers() (names []string) {
 }
 
 // LastFile returns when the archives of some shards end, by their servers' clocks. That is the earliest of the times for each.
+// A shard that has been restored ends where that did, which may be before a gap.
 func (a *Archives) LastFile(shards []charter.Shard) (earliest time.Time) {
 	for _, shard := range shards {
 		if at := a.shards[shard].currentAt(); !at.IsZero() && (earliest.IsZero() || at.Before(earliest)) {
@@ -298,20 +337,32 @@ func (s *shelf) currentAt() (last time.Time) {
 	if s == nil {
 		return last
 	}
-	var ends []spot
+	end := s.end()
+	if s.restoredTo != nil {
+		end = s.restoredTo.spot
+	}
+	var newest spot // by the ledger's order, since one server's wall clock may have been wrong for a while
+	for at, date := range s.dates {
+		if at.compare(end) <= 0 && at.compare(newest) >= 0 {
+			newest, last = at, date
+		}
+	}
+	if last.IsZero() && s.restoredTo != nil {
+		return s.restoredTo.clock
+	}
+	return last
+}
+
+// end returns the last entry that the shelf has.
+func (s *shelf) end() spot {
+	ends := []spot{{}}
 	for _, k := range s.sections {
 		ends = append(ends, spot{k.era, k.to.Index})
 	}
 	for _, m := range s.images {
 		ends = append(ends, spot{m.parts[0].era, m.point().Index})
 	}
-	end := slices.MaxFunc(append(ends, spot{}), spot.compare)
-	for at, date := range s.dates {
-		if at.compare(end) <= 0 && date.After(last) {
-			last = date
-		}
-	}
-	return last
+	return slices.MaxFunc(ends, spot.compare)
 }
 
 // inParallel calls do for each number below n, on as many goroutines as there are processors.

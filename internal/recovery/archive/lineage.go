@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -99,6 +100,8 @@ func (a *Archives) firstAfter(one *archive, r *charter.Recovery) *stored {
 			h, err := readHead(f.path, a.Charter())
 			if searched++; searched > mostSearched {
 				return nil
+			} else if errors.Is(err, errRival) {
+				continue
 			} else if err != nil {
 				a.noteFile(f, err)
 				continue

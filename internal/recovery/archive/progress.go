@@ -21,6 +21,8 @@ type progress struct {
 	position
 	ahead   *run
 	retryAt time.Time // of a job that did not succeed
+	// wasAway says that the shard has had its home elsewhere since the archive was last current on it here.
+	wasAway bool
 }
 
 // A run is sections that follow each other.
@@ -89,7 +91,7 @@ func (g *progress) mending(m mark) *job {
 }
 
 func (g *progress) needsImage(now time.Time) bool {
-	return g.whole.Index > g.image.Index && now.Sub(g.imagedAt) >= imageEvery
+	return g.whole.Index > g.image.Index && now.Sub(g.imagedAt).Abs() >= imageEvery // a wrong clock may have dated the last
 }
 
 // imaging returns the job for a shard's daily image.

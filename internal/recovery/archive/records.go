@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/closing"
+	"quayside.example/ledgerwatch/internal/recovery/ranking"
 	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -15,10 +18,17 @@ import (
 func (a *Archives) Settled(shards []charter.Shard) (uint64, error) {
 	lowest := uint64(reference.EndOfTime)
 	for _, shard := range shards {
-		if a.shards[shard] == nil || len(a.shards[shard].settled) == 0 {
+		s, highest := a.shards[shard], uint64(0)
+		if s == nil || len(s.settled) == 0 {
 			return 0, errAbsent(shard, a.Charter())
 		}
-		lowest = min(lowest, slices.Max(slices.Collect(maps.Values(a.shards[shard].settled))))
+		end := s.end()
+		for at, revision := range s.settled {
+			if at.compare(end) <= 0 { // a writer that lags writes marks without their entries
+				highest = max(highest, revision)
+			}
+		}
+		lowest = min(lowest, highest)
 	}
 	return lowest, nil
 }
@@ -35,8 +45,9 @@ func (a *Archives) Records(shard charter.Shard, prefix []byte, revision uint64) 
 		return nil, errAbsent(shard, a.Charter())
 	}
 	err := fmt.Errorf("the archives do not go back to revision %d in shard %d", revision, shard)
+	lostIn := a.lostIn(shard, revision)
 	for _, m := range append(a.starts(shard), nil) {
-		g := &gathering{prefix: prefix, revision: revision, newest: map[string]Version{}}
+		g := &gathering{prefix: prefix, revision: revision, lostIn: lostIn, newest: map[string]Version{}}
 		var at place
 		if m != nil {
 			var ok bool
@@ -45,11 +56,13 @@ func (a *Archives) Records(shard charter.Shard, prefix []byte, revision uint64) 
 			} else if at, ok = a.openImage(m, g.takePiece); !ok {
 				continue
 			}
-			g.settled = a.shards[shard].settledBy(spot{m.parts[0].era, at.Index})
+			g.settle(m.parts[0].era, a.shards[shard].settledBy(spot{m.parts[0].era, at.Index}))
 		}
 		reached := a.gather(shard, at, g)
 		if g.settled >= revision {
 			return slices.SortedFunc(maps.Values(g.newest), func(x, y Version) int { return bytes.Compare(x.Write.Key, y.Write.Key) }), nil
+		} else if g.hasMetLoss {
+			return nil, fmt.Errorf("a restore may have GIVEN UP writes of shard %d at revision %d: ask for a later one, or for none above %d, or see `archive history`", shard, revision, g.settled)
 		} else if reached > 0 {
 			return nil, fmt.Errorf("the archives have shard %d only through revision %d, at entry %d: ask for no later one, or add another server's archive", shard, g.settled, reached)
 		}
@@ -85,6 +98,50 @@ type gathering struct {
 	prefix            []byte
 	revision, settled uint64
 	newest            map[string]Version
+	// lostIn is the first era that a restore has begun after the revision. Its marks, and later ones, say nothing of what that gave up.
+	lostIn     int
+	hasMetLoss bool
+}
+
+func (a *Archives) lostIn(shard charter.Shard, revision uint64) int {
+	era := math.MaxInt
+	for _, r := range ranking.Restores(a.Charter(), shard) {
+		if revision < a.beginningOf(shard, r) {
+			era = r.Era
+		}
+	}
+	return era
+}
+
+// beginningOf returns a revision by which a restore's era had begun. The old members may have served beyond the restore's date,
+// so that is the time of the first entry that the archives have of the era, unless the restore would have lapsed by then.
+func (a *Archives) beginningOf(shard charter.Shard, r *charter.Recovery) uint64 {
+	dated, lapsed := reference.TimeOf(r.Time), reference.TimeOf(r.Time.Add(closing.RecoveryLapse+r.Lease))
+	for _, k := range a.shards[shard].sections {
+		if k.era < r.Era {
+			continue
+		}
+		if s := a.openSection(k); s != nil {
+			first := s.clock
+			if i := slices.IndexFunc(s.Entries, func(e *reference.Entry) bool { return e.Index > r.BaseIndex && e.Time != 0 }); i >= 0 {
+				first = s.Entries[i].Time
+			}
+			if k.from.Index > r.BaseIndex {
+				first = min(first, lapsed)
+			}
+			return uint64(max(dated, first))
+		}
+	}
+	return uint64(lapsed)
+}
+
+// settle takes a mark of an era.
+func (g *gathering) settle(era int, through uint64) {
+	if era >= g.lostIn {
+		g.hasMetLoss = true
+	} else {
+		g.settled = max(g.settled, through)
+	}
 }
 
 func (g *gathering) takePiece(p *store.Piece) {
@@ -111,10 +168,17 @@ func (a *Archives) gather(shard charter.Shard, at place, g *gathering) (reached 
 			}
 		}
 		for index := s.from + 1; index <= s.to; index++ {
-			g.settled = max(g.settled, a.shards[shard].settled[spot{s.era, index}])
+			g.settle(s.era, a.shards[shard].settled[spot{s.era, index}])
 		}
 		reached = s.to
 		return nil
 	})
+	if g.hasMetLoss { // the walk may have taken the entries before the base from a later era's sections, and so passed their marks by
+		for _, k := range a.shards[shard].sections {
+			if k.to.Index <= reached && a.kept(&k.block) == k.to.Index {
+				g.settle(k.era, a.shards[shard].settled[spot{k.era, k.to.Index}])
+			}
+		}
+	}
 	return reached
 }

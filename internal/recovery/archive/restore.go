@@ -43,18 +43,20 @@ func (a *Archives) Restore(shard charter.Shard, c *store.Copy, commit func() err
 		pending = slices.DeleteFunc(pending, func(later *image) bool { return later == nil || later.parts[0].end().Compare(reached) <= 0 })
 		if beforeGap = []*image{m}; len(pending) == 0 {
 			a.noteUnreached(shard, c.Head().Index)
+			a.shards[shard].restoredTo = &restored{spot{reached.Era, reached.Index}, c.Clock().Wall()}
 			f, err := ranking.OpenFinal(a.checker, c.Held().Proof)
 			return f, errors.Join(err, commit())
 		}
 	}
 	c.Delete()
+	a.noteUnreached(shard, 0)
 	return nil, ErrNoStart
 }
 
 // startsInOrder returns the images, and nil for the shard's first entry. The newest that is older than all kept history comes first, then the later ones, and then the earlier.
 func (a *Archives) startsInOrder(shard charter.Shard) []*image {
 	starts := append(a.starts(shard), nil)
-	horizon := a.shards[shard].markedAt.Add(-a.Charter().Limits().History * 9 / 8) // versions outlast their term by up to an eighth
+	horizon := a.shards[shard].currentAt().Add(-a.Charter().Limits().History * 9 / 8) // versions outlast their term by up to an eighth
 	first := slices.IndexFunc(starts, func(m *image) bool { return m == nil || m.parts[0].file.time.Before(horizon) })
 	slices.Reverse(starts[:first+1])
 	return starts

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -51,11 +52,22 @@ type verifier struct {
 	mu        sync.Mutex
 	report    Report
 	summaries map[*archive]*Summary
+	// lastVouch has the ledger's time of each server's, in any shard and any archive.
+	lastVouch map[string]reference.Time
+	owing     []owing
+}
+
+// An owing archive ends before some writes of a shard for which its server has vouched.
+type owing struct {
+	*archive
+	shard   charter.Shard
+	reached uint64
+	debts   []debt
 }
 
 // Verify checks all that [Archives.Load] has found, which it is given the same shards as.
 func (a *Archives) Verify(only []charter.Shard) *Report {
-	v := &verifier{Archives: a, summaries: map[*archive]*Summary{}}
+	v := &verifier{Archives: a, summaries: map[*archive]*Summary{}, lastVouch: map[string]reference.Time{}}
 	for _, one := range a.each {
 		v.summaries[one] = &Summary{Dir: one.dir, Server: one.server, Files: one.files, First: one.first, Last: one.last, IsClosed: one.isClosed}
 		v.report.Archives = append(v.report.Archives, v.summaries[one])
@@ -67,6 +79,9 @@ func (a *Archives) Verify(only []charter.Shard) *Report {
 	}
 	shards := a.Shards()
 	inParallel(len(shards), func(i int) { v.checkShard(shards[i]) })
+	for _, o := range v.owing {
+		v.judgeEnd(o)
+	}
 	for s := range charter.Shard(a.Charter().Shards()) {
 		if a.shards[s] == nil && (len(only) == 0 || slices.Contains(only, s)) {
 			v.report.Absent = append(v.report.Absent, s)
@@ -108,6 +123,7 @@ type cover struct {
 	start    gap // before its first entry, if it is late
 	gaps     []gap
 	versions int
+	charter  int // the newest version that its entries name
 }
 
 // A gap is the entries in (from, to], which lie between two sections. Its times are those of their receipts: a server could give its files any.
@@ -115,6 +131,8 @@ type gap struct {
 	from, to      uint64
 	after, before reference.Time
 	text          string
+	// The entries on its two sides name these versions of the charter, or 0.
+	firstCharter, lastCharter int
 }
 
 // has reports whether a write lies well within the gap. A stand-in gives its seat up before it has the last receipts.
@@ -124,6 +142,10 @@ func (g gap) has(d debt) bool {
 
 // add takes the part of a section that is kept, and returns an error if it leaves out versions.
 func (c *cover) add(s *Section, k *stored, kept uint64) error {
+	named := 0
+	for _, e := range s.Entries {
+		named = max(named, e.Charter)
+	}
 	switch {
 	case kept <= max(c.end.Index, k.from.Index):
 		return nil
@@ -131,7 +153,7 @@ func (c *cover) add(s *Section, k *stored, kept uint64) error {
 		c.isLate, c.start = true, gap{to: k.from.Index, before: s.clock}
 	case k.from.Index > c.end.Index:
 		text := fmt.Sprintf("entries %d to %d of shard %d, from before %s", c.end.Index+1, k.from.Index, k.shard, s.clock.Wall().Format(time.RFC3339))
-		c.gaps = append(c.gaps, gap{c.end.Index, k.from.Index, c.endedAt, s.clock, text})
+		c.gaps = append(c.gaps, gap{c.end.Index, k.from.Index, c.endedAt, s.clock, text, c.charter, named})
 	case s.pointAt(c.end.Index) == c.end.Point && s.runningAt(c.end.Index) != c.end.running:
 		return errLeavesOut
 	}
@@ -140,7 +162,7 @@ func (c *cover) add(s *Section, k *stored, kept uint64) error {
 			c.versions++
 		}
 	}
-	c.end, c.endedAt = s.placeAt(kept), s.clock
+	c.end, c.endedAt, c.charter = s.placeAt(kept), s.clock, max(c.charter, named)
 	return nil
 }
 
@@ -153,6 +175,7 @@ type debt struct {
 
 func (v *verifier) checkShard(shard charter.Shard) {
 	all, covers, debts := new(cover), map[*archive]*cover{}, map[string][]debt{}
+	lastVouch := map[string]reference.Time{}
 	for _, k := range v.shards[shard].sections {
 		s, one, kept := v.openSection(k), k.file.archive, v.kept(&k.block)
 		if s == nil {
@@ -168,8 +191,9 @@ func (v *verifier) checkShard(shard charter.Shard) {
 		}
 		_ = all.add(s, k, kept) // what it leaves out, its own archive's cover has found
 		for _, vouch := range s.Final.Vouches {
+			name := v.Charter().Member(vouch.By.Seal.Server).Name
+			lastVouch[name] = max(lastVouch[name], s.clock)
 			if vouch.HasResults() && s.lastWrite > 0 && s.lastWrite <= kept && !v.window.isBefore(k.file.time.Add(-slack)) {
-				name := v.Charter().Member(vouch.By.Seal.Server).Name
 				debts[name] = append(debts[name], debt{s.lastWrite, s.clock, k.file})
 			}
 		}
@@ -185,6 +209,9 @@ func (v *verifier) checkShard(shard charter.Shard) {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	for name, at := range lastVouch {
+		v.lastVouch[name] = max(v.lastVouch[name], at)
+	}
 	for _, gap := range all.gaps {
 		if len(covers) > 1 {
 			v.note(nil, Gap, "no archive has %s", gap.text)
@@ -222,7 +249,7 @@ func (v *verifier) judge(one *archive, shard charter.Shard, c *cover, images []*
 	if c != nil {
 		summary.Shards, summary.Versions, reached = summary.Shards+1, summary.Versions+c.versions, max(reached, c.end.Index)
 		for _, gap := range c.gaps {
-			if wasHome || slices.ContainsFunc(debts, gap.has) {
+			if wasHome && !wasAway(v.Charter(), one.server, shard, gap) || slices.ContainsFunc(debts, gap.has) {
 				v.note(one, Gap, "it lacks %s", gap.text)
 			}
 		}
@@ -238,23 +265,45 @@ func (v *verifier) judge(one *archive, shard charter.Shard, c *cover, images []*
 	}
 	debts = slices.DeleteFunc(slices.Clone(debts), func(d debt) bool { return d.index <= reached })
 	hasLeft := func(d debt) bool { return !isHome && c != nil && d.at.Sub(c.endedAt) <= slack }
-	if i := slices.IndexFunc(debts, func(d debt) bool { return !isExcused(one, d.shown) && !hasLeft(d) }); i >= 0 {
-		v.note(one, Short, "it has shard %d up to entry %d, but its server has vouched for a write at entry %d, as %s shows", shard, reached, debts[i].index, debts[i].shown.path)
-	} else if len(debts) > 0 {
-		summary.Trailing++
+	if len(debts) > 0 {
+		v.owing = append(v.owing, owing{one, shard, reached, slices.DeleteFunc(debts, hasLeft)})
 	}
+}
+
+// judgeEnd excuses what a crash leaves: the writes of the server's last seconds, if it has written no file and given no vouch after those.
+// Attack: a firm cuts its archive short, and claims a crash. Defence: the others' receipts have its later vouches, with the ledger's times.
+func (v *verifier) judgeEnd(o owing) {
+	for _, d := range o.debts {
+		mayHaveCrashed := v.lastVouch[o.server].Sub(d.at) <= slack && o.last.Sub(d.shown.time) <= slack
+		if !mayHaveCrashed && !isExcused(o.archive, d.shown) {
+			v.note(o.archive, Short, "it has shard %d up to entry %d, but its server has vouched for a write at entry %d, as %s shows", o.shard, o.reached, d.index, d.shown.path)
+			return
+		}
+	}
+	v.summaries[o.archive].Trailing++
+}
+
+func isHomeOf(c *charter.Charter, server string, shard charter.Shard) bool {
+	home := c.Home(shard)
+	return slices.ContainsFunc(home[:], func(id charter.ID) bool { return c.Member(id).Name == server })
 }
 
 // homeOf reports whether a shard is at home on a server, and whether it ever was. Otherwise the server answers only for the times in which it stood in.
 func homeOf(c *charter.Charter, server string, shard charter.Shard) (is, was bool) {
-	has := func(c *charter.Charter) bool {
-		home := c.Home(shard)
-		return slices.ContainsFunc(home[:], func(id charter.ID) bool { return c.Member(id).Name == server })
-	}
 	for version := c.Version(); version >= 0 && !was; version-- {
-		was = has(c.At(version))
+		was = isHomeOf(c.At(version), server, shard)
 	}
-	return has(c), was
+	return isHomeOf(c, server, shard), was
+}
+
+// wasAway reports whether a shard had its home elsewhere at some time in a gap. The server then owes only what it has vouched for.
+func wasAway(c *charter.Charter, server string, shard charter.Shard, g gap) bool {
+	for version := g.firstCharter; version <= min(cmp.Or(g.lastCharter, c.Version()), c.Version()); version++ {
+		if !isHomeOf(c.At(version), server, shard) {
+			return true
+		}
+	}
+	return false
 }
 
 // isExcused reports whether an archive may just have ended before it could have what another's file has.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,7 +32,9 @@ const (
 
 // Config describes a server's archive.
 type Config struct {
-	Dir     string
+	Dir string
+	// Note is the path of a file on the server's own disk, which says where its archive has been begun. If it is empty, none is kept.
+	Note    string
 	Checker *charter.Checker
 	Signer  charter.Signer
 	Logger  *slog.Logger
@@ -62,11 +66,12 @@ type Writer struct {
 	currentAt time.Time // when the last batch was collected after which the archive lacked nothing
 
 	// The rest is the goroutine's own.
-	tail   *tail // nil after a failure
-	job    *job  // that the mender is at
-	marks  []mark
-	extras []mended // for the next file
-	bytes  int      // of those
+	tail     *tail // nil after a failure
+	job      *job  // that the mender is at
+	marks    []mark
+	extras   []mended // for the next file
+	bytes    int      // of those
+	hasNoted bool
 }
 
 // A tail is the end of an archive.
@@ -128,10 +133,10 @@ func (w *Writer) offer(b *batch) {
 	if queued := w.queued.Load(); queued > 0 && queued+int64(b.bytes) > mostHeld {
 		b.parcels, b.bytes = nil, 0
 	}
-	bytes := int64(b.bytes) // the batch is the writer's once it is sent
+	size := int64(b.bytes) // the batch is the writer's once it is sent
 	select {
 	case w.batches <- b:
-		w.queued.Add(bytes)
+		w.queued.Add(size)
 	default:
 	}
 }
@@ -230,11 +235,13 @@ func (w *Writer) append(b *batch) {
 	}
 	w.status = frame.ArchiveStatus{}
 	for _, g := range w.tail.shards {
-		w.status.Gaps += g.gaps
+		w.status.Gaps, g.wasAway = w.status.Gaps+g.gaps, g.wasAway || !w.isHome(g.shard)
 	}
 	for _, m := range w.marks {
-		if w.tail.progress(m.shard, w.cfg.Now()).isBehind(m) {
+		if g := w.tail.progress(m.shard, w.cfg.Now()); g.isBehind(m) {
 			w.status.Behind++
+		} else if w.isHome(m.shard) && m.index > 0 {
+			g.wasAway = false
 		}
 	}
 	if w.status.Behind == 0 && !b.at.IsZero() {
@@ -265,7 +272,10 @@ func (w *Writer) write(b *batch) (err error) {
 		t.keys += len(p.keys) / fingerprintSize
 	}
 	t.previous, err = writeFile(t.volume.file(t.files), h, parcels, w.cfg.Signer, &w.yielder)
-	t.files, t.number = t.files+1, h.number
+	if t.files, t.number = t.files+1, h.number; err == nil && !w.hasNoted && w.cfg.Note != "" {
+		err = durable.WriteFile(w.cfg.Note, w.note(), 0o600)
+		w.hasNoted = err == nil
+	}
 	return err
 }
 
@@ -276,8 +286,8 @@ func (w *Writer) take(b *batch, now time.Time) (parcels []*parcel, changed map[c
 		g := w.tail.progress(m.job.shard, now)
 		gaps, after := g.gaps, g.whole.Index
 		g.takeMended(m.job, m.parcel, now)
-		if home := w.cfg.Checker.Charter().Home(g.shard); !slices.Contains(home[:], w.cfg.Signer.Member) {
-			g.gaps = gaps // a stand-in owes nothing for the time between its turns
+		if g.wasAway || !w.isHome(g.shard) {
+			g.gaps = gaps // a server owes nothing for the time between its turns
 		} else if g.gaps > gaps {
 			w.cfg.Logger.Warn("the archive has a gap, since this server no longer has those entries; it goes on from a checkpoint",
 				"shard", g.shard, "after", after, "through", m.parcel.to.Index)
@@ -290,6 +300,11 @@ func (w *Writer) take(b *batch, now time.Time) (parcels []*parcel, changed map[c
 		}
 	}
 	return parcels, changed
+}
+
+func (w *Writer) isHome(shard charter.Shard) bool {
+	home := w.cfg.Checker.Charter().Home(shard)
+	return slices.Contains(home[:], w.cfg.Signer.Member)
 }
 
 func (t *tail) progress(shard charter.Shard, now time.Time) *progress {
@@ -314,9 +329,34 @@ func (t *tail) beginVolume(dir string, now time.Time) error {
 	return durable.MkdirAll(t.volume.path, 0o700)
 }
 
+func (w *Writer) note() []byte {
+	path, _ := filepath.Abs(w.cfg.Dir) // it is only compared
+	return []byte(path + "\n")
+}
+
+// checkMounted refuses to begin an archive where the server has had one. Its device is then likely not mounted, and the new
+// files would lie on the wrong disk, where the next mount hides them.
+func (w *Writer) checkMounted() error {
+	if days, _ := listDays(w.cfg.Dir); len(days) > 0 || w.cfg.Note == "" {
+		return nil
+	}
+	if durable.IsAbsent(w.cfg.Note) {
+		w.hasNoted = false
+		return nil
+	}
+	noted, err := os.ReadFile(w.cfg.Note)
+	if err == nil && bytes.Equal(noted, w.note()) {
+		return fmt.Errorf("its earlier files are not there: mount its device, or delete %s to begin a new archive", w.cfg.Note)
+	}
+	return err
+}
+
 // findTail reads the newest volume that has a sound file. Positions count only up to the first file that is missing or damaged,
 // so that the mender brings again what that held.
 func (w *Writer) findTail(c *charter.Charter) (*tail, error) {
+	if err := w.checkMounted(); err != nil {
+		return nil, err
+	}
 	if err := durable.MkdirAll(w.cfg.Dir, 0o700); err != nil {
 		return nil, err
 	}

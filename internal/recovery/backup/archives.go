@@ -22,7 +22,6 @@ func FromArchives(a *archive.Archives, name string, shards []charter.Shard, to s
 		shards = ShardsOf(a, self)
 	}
 	return create(to, func(dir string, m *Manifest) error {
-		m.Server, m.Time = self.Name, a.LastFile(shards)
 		err := fillDisk(dir, m, func(d disk.Disk) (err error) {
 			m.Unreceipted, err = server.Rebuild(d, a, self.ID, shards)
 			return err
@@ -30,7 +29,8 @@ func FromArchives(a *archive.Archives, name string, shards []charter.Shard, to s
 		if err != nil {
 			return err
 		}
-		return m.finishCopy(dir, c.File())
+		m.Server, m.Time = self.Name, a.LastFile(shards)
+		return m.finishCopy(dir, c)
 	})
 }
 

@@ -24,6 +24,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/durable"
+	"quayside.example/ledgerwatch/internal/recovery/salvage"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/storage/disk"
 	"quayside.example/ledgerwatch/internal/storage/store"
@@ -173,12 +174,23 @@ func Take(ctx context.Context, dataDir, to string, bytesPerSecond int) (*Manifes
 		if err := fillDisk(dir, m, func(d disk.Disk) error { return receiveRows(d, read, bytesPerSecond) }); err != nil {
 			return err
 		}
-		return m.finishCopy(dir, h.Charter)
+		// A server syncs a salvage file before it drops the writes. So each is in the rows that have come, or in a file by now.
+		if err := salvage.Dir(filepath.Join(dataDir, salvage.FolderName)).CopyTo(salvage.Dir(filepath.Join(dir, salvage.FolderName))); err != nil {
+			return fmt.Errorf("cannot copy the salvage files: %w", err)
+		}
+		c, err := charter.Parse(h.Charter)
+		if err != nil {
+			return err
+		}
+		return m.finishCopy(dir, c)
 	})
 }
 
 // finishCopy adds what a copy has beside its disk.
-func (m *Manifest) finishCopy(dir string, charterFile []byte) (err error) {
+func (m *Manifest) finishCopy(dir string, c *charter.Charter) (err error) {
+	if err := store.LabelRules(dir, c.Rules()); err != nil { // or an older program would change the copy before it refused it
+		return err
+	}
 	if err := durable.WriteFile(filepath.Join(dir, copyFile), nil, 0o600); err != nil {
 		return err
 	}
@@ -186,7 +198,7 @@ func (m *Manifest) finishCopy(dir string, charterFile []byte) (err error) {
 	if m.Files, err = listFiles(dir); err != nil {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(dir, CharterFile), charterFile, 0o600)
+	return durable.WriteFile(filepath.Join(dir, CharterFile), c.File(), 0o600)
 }
 
 // Describe is like [Take] for a server that is stopped, but writes only the manifest.

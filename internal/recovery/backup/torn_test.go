@@ -98,3 +98,27 @@ func TestASearchForTearsGoesOnBeyondAnExpiredVersion(t *testing.T) {
 		return err
 	})
 }
+
+// A key's newest version is kept for ever, so the term of histories does not say how far back a tear can be found.
+func TestASearchForTearsGoesBackBeyondTheTermOfHistories(t *testing.T) {
+	t.Parallel()
+	u := labtest.InProcess(t, 4, 4, 1, 2, func(d *charter.Draft) {
+		d.Limits.Retention, d.Limits.History = charter.Duration(time.Second), charter.Duration(time.Second)
+	})
+	caller := u.Client("c1")
+	paid, err := caller.Txn(labtest.Context(t), client.Txn{Then: []client.Action{
+		{Kind: client.Put, Key: []byte(referencetest.Key(u.Charter, 0, "a"))}, {Kind: client.Put, Key: []byte(referencetest.Key(u.Charter, 1, "b"))},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	u.Await(func(client.Status) error {
+		search, err := caller.Torn(labtest.Context(t), paid.Revision-1)
+		if err != nil || search.Through-paid.Revision < uint64(2*time.Second) {
+			return errors.Join(err, errors.New("the term has not passed"))
+		} else if search.Checked != 1 || len(search.Tears) > 0 {
+			t.Fatalf("the search gives %+v", search)
+		}
+		return nil
+	})
+}

@@ -135,16 +135,24 @@ func restoresSince(c *charter.Charter, s charter.Shard, r Rank, in uint64) (list
 	return list
 }
 
-// LossyRestores returns a shard's recoveries that name a base, the newest first, but for successions that have every write.
-func LossyRestores(c *charter.Charter, s charter.Shard) (list []*charter.Recovery) {
+// Restores returns a shard's recoveries that name a base, the newest first. Any of them may have lost writes: even a succession
+// from disks that call themselves whole may be from old snapshots of those.
+func Restores(c *charter.Charter, s charter.Shard) (list []*charter.Recovery) {
 	for r := c.NewestRecovery(s); r != nil; r = c.At(r.Era - 1).NewestRecovery(s) {
-		then := c.At(r.Era)
-		origin, _ := then.Origin(s)
-		if isWhole := origin.IsWhole && then.Founding().Version() == r.Era; r.Survivor == 0 && !isWhole {
+		if r.Survivor == 0 {
 			list = append(list, r)
 		}
 	}
 	return list
+}
+
+// LossyRestores is [Restores] without the successions whose disks have claimed every write.
+func LossyRestores(c *charter.Charter, s charter.Shard) []*charter.Recovery {
+	return slices.DeleteFunc(Restores(c, s), func(r *charter.Recovery) bool {
+		then := c.At(r.Era)
+		origin, _ := then.Origin(s)
+		return origin.IsWhole && then.Founding().Version() == r.Era
+	})
 }
 
 // EpochOf returns the era and number of the epoch with which some bytes begin, or zeros if there are none.

@@ -39,15 +39,30 @@ func (d Dir) copyNew(to Dir, copied map[string]bool) error {
 		if copied[name] || !strings.HasSuffix(name, Extension) {
 			continue
 		}
-		failed := to.Keep(name, func(w io.Writer) error {
-			f, err := os.Open(filepath.Join(string(d), present))
-			if err != nil {
-				return err
-			}
-			_, err = io.Copy(w, f)
-			return errors.Join(err, f.Close())
-		})
+		failed := to.Keep(name, d.copying(present))
 		copied[name], err = failed == nil, errors.Join(err, failed)
 	}
 	return err
+}
+
+// CopyTo copies every file under its present name, so that one which is signed off stays so.
+func (d Dir) CopyTo(to Dir) error {
+	names, err := d.names()
+	for _, name := range names {
+		if err == nil && strings.HasSuffix(strings.TrimSuffix(name, signedOff), Extension) {
+			err = to.Keep(name, d.copying(name))
+		}
+	}
+	return err
+}
+
+func (d Dir) copying(name string) func(io.Writer) error {
+	return func(w io.Writer) error {
+		f, err := os.Open(filepath.Join(string(d), name))
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(w, f)
+		return errors.Join(err, f.Close())
+	}
 }
