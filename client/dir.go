@@ -14,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/durable"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -28,8 +29,9 @@ type dir struct {
 	lock *flock.Flock
 
 	// These need no saving.
-	charter *charter.Charter
-	marks   []session.Mark
+	charter  *charter.Charter
+	marks    []session.Mark
+	earliest reference.Time
 }
 
 // openDir locks a directory, and reads what an earlier run has left there.
@@ -44,7 +46,7 @@ func openDir(path string, c *charter.Charter) (*dir, []session.Mark, error) {
 	case !locked:
 		return nil, nil, fmt.Errorf("%s is in use by another client; give each its own directory", path)
 	}
-	if err := errors.Join(d.read(charterName, d.takeCharter), d.read(marksName, d.takeMarks)); err != nil {
+	if err := errors.Join(d.read(charterName, d.takeCharter), d.read(marksName, d.takeMarks), d.read(earliestName, d.takeEarliest)); err != nil {
 		return nil, nil, errors.Join(err, d.close())
 	}
 	return d, d.marks, nil
@@ -143,10 +145,11 @@ func (c *Client) keepSaving(logger *slog.Logger) {
 		}
 		c.shelf.save()
 		var marks []session.Mark
-		if !c.call(func() { marks = c.session.Marks() }) {
+		var earliest reference.Time
+		if !c.call(func() { marks, earliest = c.session.Marks(), c.session.Earliest() }) {
 			return
 		}
-		err := c.dir.save(c.Charter(), marks)
+		err := errors.Join(c.dir.save(c.Charter(), marks), c.dir.saveEarliest(earliest, keepEarliestEvery))
 		if err != nil && !failing {
 			logger.Error("cannot save to the client's directory; will keep trying", "error", err)
 		}

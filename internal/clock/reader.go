@@ -104,6 +104,9 @@ func (r *Reader) Earliest(now time.Duration) reference.Time {
 	return r.passed
 }
 
+// Recall takes an earliest that an earlier run has had, since the same start of the union's time. That stays true.
+func (r *Reader) Recall(earliest reference.Time) { r.passed = max(r.passed, earliest) }
+
 // HasPassed reports whether earliest has reached t. Most revisions are old, and need no look at the bounds.
 func (r *Reader) HasPassed(now time.Duration, t reference.Time) bool {
 	return t <= r.passed || t <= r.Earliest(now)

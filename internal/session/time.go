@@ -44,6 +44,12 @@ func (s *Session) clock() *clock.Reader {
 
 func (s *Session) earliest() reference.Time { return s.clock().Earliest(s.host.Now()) }
 
+// Earliest returns a time that the union's has reached, or 0.
+func (s *Session) Earliest() reference.Time { return s.earliest() }
+
+// RecallEarliest takes what Earliest gave in an earlier run. Old records can then be shown before any councillor answers.
+func (s *Session) RecallEarliest(t reference.Time) { s.clock().Recall(t) }
+
 func (s *Session) hasPassed(revision uint64) bool {
 	return s.clock().HasPassed(s.host.Now(), reference.Time(revision))
 }
