@@ -115,7 +115,7 @@ func (w expirysWriter) Commit(txn client.Txn) (*client.TxnResult, error) {
 }
 
 func (g *Gateway) expireLeases(ctx context.Context) {
-	e := lease.Expiry{Logger: g.cfg.Logger, Dir: g.cfg.Dir, Committer: func(ctx context.Context) lease.Committer { return expirysWriter{g, ctx} }}
+	e := lease.Expiry{Logger: g.cfg.Logger, Dir: g.cfg.Dir, AllServe: g.lookout.allServe, Committer: func(ctx context.Context) lease.Committer { return expirysWriter{g, ctx} }}
 	var sweeping sync.WaitGroup
 	sweeping.Go(func() { g.leases.Sweep(ctx, e) })
 	g.leases.Expire(ctx, e)

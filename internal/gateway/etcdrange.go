@@ -13,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/internal/gateway/rescue"
 	"quayside.example/ledgerwatch/internal/gateway/share"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -148,7 +149,13 @@ func (r *rpc) page(wanted client.Range) (*rangePage, *Problem) {
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), r.deadlineFor(r.Deadline))
 	defer cancel()
-	return r.readRange(ctx, etcdDoor, wanted)
+	return await(func(then func(*rangePage, *Problem)) {
+		then = orLetGo(&r.call, false, "", then)
+		go func() {
+			defer rescue.By(r.cfg.Logger, func() { then(nil, errBug) })
+			then(r.readRange(ctx, etcdDoor, wanted))
+		}()
+	})
 }
 
 // addPage leaves in a response the first records so far, up to the limit, and returns their bytes.

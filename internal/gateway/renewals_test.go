@@ -17,12 +17,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/gateway/lease"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // renew sends one renewal as etcd's Go client does, but only once.
@@ -184,4 +186,64 @@ func TestUnderRules5ALeaseStandsStillWhileTheQuotaDeniesRenewals(t *testing.T) {
 	}
 	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "quota-mib", Term: "0"})
 	eventually(t, "it ends once it could have been renewed", func() bool { return countOf(t, c, "k") == 0 })
+}
+
+// The others would keep the gateway's places for endings for longer than this test waits.
+func TestALeaseEndsThoughManyOthersWaitForAStoppedShard(t *testing.T) {
+	t.Parallel()
+	u, home, far := withShardsApart(t)
+	u.AwaitHome()
+	ctx, own := t.Context(), u.Client("c5")
+	// plant makes leases of the shortest term, each of which lists a key.
+	plant := func(first, count int, key string) {
+		var txn client.Txn
+		roll := wire.AppendList(nil, [][]byte{[]byte(key)}, func(key *[]byte, b []byte) []byte { return wire.AppendBytes(b, *key) })
+		for id := first; id < first+count; id++ {
+			txn.Then = append(txn.Then,
+				client.Action{Kind: client.Put, Key: fmt.Appendf(nil, "%sterm/%016x", u.leases(), id), Value: fmt.Append(nil, lease.MinTerm)},
+				client.Action{Kind: client.Put, Key: fmt.Appendf(nil, "%skeys/%016x", u.leases(), id), Value: roll})
+		}
+		must(own.Txn(labtest.Context(t), txn))
+	}
+	for first := 1; first < 1500; first += 60 {
+		plant(first, 60, referencetest.Key(u.Charter, far, "worker"))
+	}
+	for _, id := range u.Charter.Home(far) {
+		u.Stop(u.Charter.Called(id))
+	}
+	c := dial(t, open(t, u.config(t, "c1")), nil)
+	const first, locks = 10_000, 10
+	plant(first, locks, referencetest.Key(u.Charter, home, "lock"))
+	eventually(t, "the locks' leases have ended", func() bool {
+		for id := first; id < first+locks; id++ {
+			if left, err := c.TimeToLive(ctx, etcd.LeaseID(id)); err != nil || left.TTL != -1 {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// As behind a million leases that have ended, no listing that begins at the first has the time to get past the tenth.
+func TestALeaseEndsThoughListingTheLeasesTakesLong(t *testing.T) {
+	t.Parallel()
+	u := union{labtest.InProcess(t, 4, 4, 5, 1)}
+	own, term := u.Client("c5"), func(id int) []byte { return fmt.Appendf(nil, "%sterm/%016x", u.leases(), id) }
+	const last = 100
+	for id := 1; id <= last; id++ {
+		must(own.Put(labtest.Context(t), term(id), fmt.Append(nil, lease.MinTerm)))
+		if id < last {
+			must(own.Delete(labtest.Context(t), term(id)))
+		}
+	}
+	u.Lose(func(_ string, f frame.Frame) bool {
+		ask, ok := f.(*frame.ClaimsAsk)
+		if !ok || len(ask.Query.Spans) == 0 || ask.Query.Changes {
+			return false
+		}
+		ask.Parts[0].Lines = 0
+		return ask.Query.Spans[0].From < string(term(10)) && ask.Parts[0].Start > string(term(10))
+	})
+	open(t, u.config(t, "c1"))
+	eventually(t, "the last lease has ended", func() bool { return !must(own.Get(t.Context(), term(last))).Found })
 }

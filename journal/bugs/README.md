@@ -320,6 +320,12 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Hangs and other broken promises (H)
 
+- [bug-leased-put-needs-a-stamp-key.md](bug-leased-put-needs-a-stamp-key.md): a put with a lease got a key that the access rules hid.
+- [bug-ended-leases-stop-all-expiry.md](bug-ended-leases-stop-all-expiry.md): a listing of the leases that took over 10 s was begun again for ever.
+- [bug-stopped-shard-stalls-all-expiries.md](bug-stopped-shard-stalls-all-expiries.md): endings that waited for a stopped shard took all the places.
+- [bug-read-txn-fails-on-a-cut-off-gateway.md](bug-read-txn-fails-on-a-cut-off-gateway.md): Txns that only read, and listings, did not leave a cut-off gateway.
+- [bug-restarted-gateway-serves-no-get.md](bug-restarted-gateway-serves-no-get.md): a gateway that restarted without the councillors served no get.
+- [bug-http-gets-stop-without-councillors.md](bug-http-gets-stop-without-councillors.md): gets with receipts stopped without the councillors.
 - [bug-challenges-feed-on-delay.md](bug-challenges-feed-on-delay.md): each late demand was relayed again and again, so a large union did not settle.
 - [bug-range-txn-starves-on-a-busy-key.md](bug-range-txn-starves-on-a-busy-key.md): a Txn with a range never ended while a key that it compared was busy.
 - [bug-puts-on-one-lease-collapse.md](bug-puts-on-one-lease-collapse.md): puts that shared a lease undid each other's attempts.

@@ -13,7 +13,7 @@ Found by an independent, model-run test: `receipt-shows-a-hidden-balance`.
 | Call | What it told |
 |---|---|
 | A transaction that only compares and reads | The record of each compared key, with its length and digest |
-| A put with `ignore_value` | The old value's digest and salt |
+| A put with `ignore_value` (`ignore-value-shows-a-hidden-value`) | The old value's digest and salt |
 | A write whose condition fails | The key's revision, in the text, the `ETag` and the receipt |
 | A Txn with a lease or a range | The compared keys' revisions, the deleted keys' names, and the salted digest of the names of the lease's other keys |
 | A delete of a range | How many keys it has. With the limit of 128 keys, that can find names without deleting any |

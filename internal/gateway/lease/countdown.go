@@ -28,6 +28,7 @@ type count struct {
 	stamp        uint64 // of the last renewal that is known
 	isStamped    bool
 	term, endsAt time.Duration
+	hasFailed    bool // to end, at some try
 	isEnding     bool
 }
 

@@ -17,8 +17,12 @@ const (
 	lookEvery = 5 * time.Second
 	// mostEndings bounds the leases that a gateway ends at once, and mostRenewals those that it renews.
 	mostEndings, mostRenewals = 64, 512
-	// patience bounds a listing, or the ending of one lease.
+	// patience bounds a page of a listing, or the ending of one lease.
 	patience = 10 * time.Second
+	// While some shard is stopped, an ending gives up its place after longestPlace. It may be waiting for that shard, and others need not.
+	longestPlace = 250 * time.Millisecond
+	// slowListing is how long a listing may take that is made every lookEvery. Each lease that has ever ended slows it.
+	slowListing = time.Second
 )
 
 // An Expiry is what [Book.Expire] and [Book.Sweep] need of their gateway.
@@ -28,14 +32,18 @@ type Expiry struct {
 	Logger    *slog.Logger
 	// Dir is the gateway's own, or empty if it has none.
 	Dir string
+	// AllServe reports whether every shard seems to.
+	AllServe func() bool
 }
 
 func (b *Book) termSpan() reference.Span { return reference.Prefix([]byte(b.terms)) }
 
 // rouse has Expire look for leases now.
-func (b *Book) rouse() {
+func (b *Book) rouse() { signal(b.wake) }
+
+func signal(waiter chan<- struct{}) {
 	select {
-	case b.wake <- struct{}{}:
+	case waiter <- struct{}{}:
 	default:
 	}
 }
@@ -56,30 +64,36 @@ func (b *Book) Expire(ctx context.Context, e Expiry) {
 	}
 }
 
-// follow watches the leases until there are none.
+// follow watches the leases until there are none, or for good if it is dear to look for them again.
 func (b *Book) follow(ctx context.Context, e Expiry) error {
-	listing, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	records, revision, err := b.listTerms(listing)
+	began := b.timer()
+	records, revision, err := b.listTerms(ctx)
 	if err != nil {
 		return err
 	}
-	if b.take(records, revision, true) == 0 {
+	mayRest := b.timer()-began < slowListing
+	if b.take(records, revision, true) == 0 && mayRest {
 		return nil
 	}
-	watcher, err := b.client.Watch(listing, client.Feed{Span: b.termSpan(), After: revision})
+	beginning, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	watcher, err := b.client.Watch(beginning, client.Feed{Span: b.termSpan(), After: revision})
 	if err != nil {
 		return err
 	}
 	var ending sync.WaitGroup
 	defer ending.Wait()
-	heard := make(chan struct{}, 1)
-	defer close(heard)
-	ending.Go(func() {
-		for range heard {
-			b.endDue(ctx, e)
-		}
-	})
+	heard := map[bool]chan struct{}{} // leases that could not be ended have a pass of their own, so that they hold up no others
+	for _, haveFailed := range []bool{false, true} {
+		batches := make(chan struct{}, 1)
+		heard[haveFailed] = batches
+		defer close(batches)
+		ending.Go(func() {
+			for range batches {
+				b.endDue(ctx, e, haveFailed)
+			}
+		})
+	}
 	for {
 		batch, err := watcher.Next(ctx)
 		if err != nil {
@@ -89,12 +103,11 @@ func (b *Book) follow(ctx context.Context, e Expiry) error {
 		for i := range batch.Changes {
 			records = append(records, batch.Changes[i].Record)
 		}
-		if b.take(records, batch.Through, false) == 0 {
+		if b.take(records, batch.Through, false) == 0 && mayRest {
 			return nil
 		}
-		select {
-		case heard <- struct{}{}:
-		default:
+		for _, batches := range heard {
+			signal(batches)
 		}
 	}
 }
@@ -122,11 +135,11 @@ func (b *Book) take(records []client.Record, through uint64, areAll bool) int {
 }
 
 // endDue tries once to end each lease that has run out. One that has been renewed meanwhile stays.
-func (b *Book) endDue(ctx context.Context, e Expiry) {
+func (b *Book) endDue(ctx context.Context, e Expiry, haveFailed bool) {
 	found := map[ID]*count{}
 	b.mu.Lock()
 	for id, l := range b.counting.leases {
-		if b.counting.isDue(id) {
+		if l.hasFailed == haveFailed && b.counting.isDue(id) {
 			found[id] = l
 		}
 	}
@@ -143,7 +156,11 @@ func (b *Book) endDue(ctx context.Context, e Expiry) {
 			continue
 		}
 		b.expiring.Go(func() {
-			defer func() { <-b.endings }()
+			leave := sync.OnceFunc(func() { <-b.endings })
+			defer leave()
+			if haveFailed || !e.AllServe() {
+				defer time.AfterFunc(longestPlace, leave).Stop()
+			}
 			b.expire(ctx, e, id, l, due)
 		})
 	}
@@ -172,6 +189,7 @@ func (b *Book) expire(ctx context.Context, e Expiry, id ID, l *count, due count)
 	defer b.mu.Unlock()
 	l.isEnding = false
 	if !errors.Is(err, errRenewed) && !errors.Is(err, client.ErrOverloaded) { // whatever else has stopped this may have stopped its renewals
+		l.hasFailed = true
 		b.counting.reprieve(l)
 	}
 }

@@ -160,16 +160,28 @@ func (b *Book) openRoll(ctx context.Context, w Committer, id ID) (r *roll, err e
 	return r, err
 }
 
-// spread makes sure that a transaction has a second shard, if the union has one.
+// spread makes sure that a transaction has a second shard, if this gateway may read any.
 //
 // Attack: a leader dates a put below a rival's that was already answered, and etcd's locks go to the lowest revision.
 // Defence: a transaction across shards commits above its members' stamps, which one on a single shard need not.
 func (b *Book) spread(c *charter.Charter, txn *client.Txn) {
 	home := c.ShardOf([]byte(b.terms))
 	isElsewhere := func(key []byte) bool { return c.ShardOf(key) != home }
-	for i := 0; c.Shards() > 1 && !slices.ContainsFunc(slices.Collect(txn.Keys), isElsewhere); i++ {
-		if key := fmt.Appendf(nil, "%sstamp/%d", b.prefix, i); isElsewhere(key) {
-			txn.Then = append(txn.Then, client.Action{Kind: client.Get, Key: key})
+	if c.Shards() == 1 || slices.ContainsFunc(slices.Collect(txn.Keys), isElsewhere) {
+		return
+	}
+	// Any absent key will do that this gateway may read. The access rules may open no more of the firm's prefix than its leases.
+	prefixes := []string{b.prefix}
+	for _, span := range reference.Prefix(nil).Readable(c, b.self.ID) {
+		prefixes = append(prefixes, span.From+charter.LeasesPrefix)
+	}
+	const tries = 64
+	for _, prefix := range prefixes {
+		for i := range tries {
+			if key := fmt.Appendf(nil, "%sstamp/%d", prefix, i); isElsewhere(key) && len(key) <= reference.MaxKey && c.May(b.self.ID, charter.Read, key) {
+				txn.Then = append(txn.Then, client.Action{Kind: client.Get, Key: key})
+				return
+			}
 		}
 	}
 }

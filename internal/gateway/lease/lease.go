@@ -227,7 +227,9 @@ func (b *Book) List(ctx context.Context) (ids []ID, revision uint64, err error) 
 
 func (b *Book) listTerms(ctx context.Context) (records []client.Record, revision uint64, err error) {
 	for wanted := (client.Range{Span: b.termSpan(), Limit: client.MaxLimit}); ; {
-		page, err := b.client.Range(ctx, wanted)
+		reading, cancel := context.WithTimeout(ctx, patience)
+		page, err := b.client.Range(reading, wanted)
+		cancel()
 		if unfinished, is := errors.AsType[*client.UnfinishedError](err); is && ctx.Err() == nil {
 			records, wanted = append(records, unfinished.Records...), unfinished.Next
 			continue
