@@ -29,5 +29,5 @@ func (n *Node) openArchive() {
 		return 0
 	}
 	n.archive = n.setup.Archive.Feed(n.store, settled, func() { n.setup.Disk.View().Close() })
-	n.shared.Ran = n.archive.Ran
+	n.shared.Ran, n.shared.AwaitsArchive = n.archive.Ran, n.archive.Awaits
 }

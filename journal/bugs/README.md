@@ -5,6 +5,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Lost data (L)
 
+- [bug-drain-abandons-the-archive.md](bug-drain-abandons-the-archive.md): a server that left a shard while its archive was out never archived the last writes, and said that it was current.
 - [bug-forbidden-import-writes-half.md](bug-forbidden-import-writes-half.md): an import into a book wrote the payments without the accounts, and an `--out` replaced a private key.
 - [bug-backup-drops-the-salvage-file.md](bug-backup-drops-the-salvage-file.md): a backup left out the only copy of salvaged writes, and was labelled with an older format.
 - [bug-archive-without-its-mount.md](bug-archive-without-its-mount.md): a server whose archive's device was not mounted wrote to the root disk, with no warning.
@@ -289,6 +290,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Crashes (C)
 
+- [bug-stand-in-fills-its-own-disk.md](bug-stand-in-fills-its-own-disk.md): after `absence` a stand-in fetched a shard into a nearly full disk, and exited.
 - [bug-sighup-ends-every-process.md](bug-sighup-ends-every-process.md): SIGHUP killed gateways and servers, and made councillors panic.
 - [bug-slow-backup-fills-the-servers-disk.md](bug-slow-backup-fills-the-servers-disk.md): a backup kept every file that was written while it ran.
 - [bug-deleting-records-fills-the-disks.md](bug-deleting-records-fills-the-disks.md): after deletes, the collector copied up to 1 GiB before it freed anything, and all three members exited for good.

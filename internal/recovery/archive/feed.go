@@ -39,6 +39,8 @@ type fed struct {
 	value func(*reference.Change) reference.Value
 	tip   ranking.Rank // where its last section ends
 	cutAt time.Duration
+	// handedAt is that of the batch which had its last section.
+	handedAt time.Time
 }
 
 // A batch is what a feed hands over in one second.
@@ -83,6 +85,13 @@ func (f *Feed) Ran(shard charter.Shard, o *reference.Outcome) {
 	f.held += len(s.body)
 }
 
+// Awaits reports whether the archive may still need a shard's copy, to catch up from. A server that has left the shard keeps it
+// for that, but for no longer than ledgers are kept anyway.
+func (f *Feed) Awaits(shard charter.Shard) bool {
+	s := f.shards[shard]
+	return s != nil && !f.writer.hasAllFrom(s.handedAt) && time.Since(s.handedAt) < f.writer.cfg.Checker.Charter().Limits().Retention
+}
+
 // Tick lets time pass, and says how long the server's own syncs take.
 func (f *Feed) Tick(now, syncTime time.Duration) {
 	f.writer.yielder.serverSync.Store(int64(syncTime))
@@ -118,7 +127,7 @@ func (f *Feed) collect(now time.Duration, isLast bool) *batch {
 			isQuiet := !anyWrites(entries) && s.tip.Index > 0 && s.from == s.tip.Point && epochOf(&final).Era == s.tip.Era
 			if !isQuiet || isLast || now-s.cutAt >= quietEvery || len(s.body) >= quietBytes {
 				p := s.cut(&final)
-				s.tip, s.cutAt = p.end(), now
+				s.tip, s.cutAt, s.handedAt = p.end(), now, b.at
 				b.parcels, b.bytes = append(b.parcels, p), b.bytes+p.length()
 			}
 		}

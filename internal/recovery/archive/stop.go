@@ -32,13 +32,7 @@ func (w *Writer) Finish() bool {
 		s.advances, s.advancedAt = advances, now
 	}
 	isStalled := w.Status().Failure != "" || now.Sub(s.advancedAt) >= stalledAfter
-	return w.hasCaughtUp() || isStalled || now.Sub(s.beganAt) >= finishWithin
-}
-
-func (w *Writer) hasCaughtUp() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return !w.currentAt.Before(w.stop.beganAt)
+	return w.hasAllFrom(w.stop.beganAt) || isStalled || now.Sub(s.beganAt) >= finishWithin
 }
 
 // End writes all that has a receipt, as the last file before a planned stop. Its error says what the archive lacks.
@@ -58,7 +52,7 @@ func (w *Writer) End(now time.Duration) error {
 		why = s.Failure
 	case !isWritten:
 		why = "its storage is too slow, or does not answer"
-	case !w.hasCaughtUp():
+	case !w.hasAllFrom(w.stop.beganAt):
 		why = fmt.Sprintf("it is still catching up on %d shards", s.Behind)
 	default:
 		return nil

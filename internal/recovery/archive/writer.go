@@ -128,6 +128,13 @@ func (w *Writer) Status() *frame.ArchiveStatus {
 	return &s
 }
 
+// hasAllFrom reports whether the archive has lacked nothing at some time, or since.
+func (w *Writer) hasAllFrom(t time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !w.currentAt.Before(t)
+}
+
 // offer takes a batch, or only its marks, or nothing, as far as there is room.
 func (w *Writer) offer(b *batch) {
 	if queued := w.queued.Load(); queued > 0 && queued+int64(b.bytes) > mostHeld {

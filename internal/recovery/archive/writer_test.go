@@ -236,3 +236,21 @@ func TestAPlannedStopFailsIfItCannotFinishTheArchive(t *testing.T) {
 		t.Errorf("the error is %v", err)
 	}
 }
+
+func TestACopyIsNeededUntilTheArchiveHasItsEntries(t *testing.T) {
+	r := newRig(t, 1)
+	s := r.servers[0]
+	r.archived(1)
+	if s.feed.Awaits(0) {
+		t.Error("an archive that is current needs the copy")
+	}
+	until := make(chan struct{})
+	s.stalled.Store(&until)
+	r.work(1)
+	if s.tick(); !s.feed.Awaits(0) {
+		t.Error("an archive that hangs does not need the copy")
+	}
+	close(until)
+	s.await("it can do without", func() bool { return !s.feed.Awaits(0) })
+	r.expectHistories(r.open(s))
+}

@@ -39,6 +39,7 @@ type filler struct {
 	notBefore       time.Duration
 	isWanted        bool // a stand-in has been found to need the records
 	isStuck         bool // it is unproven, and nobody supplies a ledger that leads on from its records
+	isOverdue       bool // it has stood in for longer than the absence, and has room for them; the shard can do without
 	seatedAt        timer
 	hasVersions     bool
 	denied          denials
@@ -67,7 +68,7 @@ func newFiller(m *Member) *filler {
 func (f *filler) begin() {
 	f.turn, f.misses, f.vain, f.notBefore, f.followAt, f.hasMissed = 0, 0, 0, 0, 0, false
 	f.nearest, f.supplier, f.encores, f.gleaning, f.hearing = nil, 0, 0, gleaning{}, hearing{}
-	f.isWanted = f.isWanted && f.m.seat() >= 0
+	f.isWanted, f.isOverdue = f.isWanted && f.m.seat() >= 0, f.isOverdue && f.m.seat() >= 0
 	f.seatedAt.runWhile(f.m.seat() >= 0, f.m.srv.Now())
 	f.noteSeat(f.m.epoch)
 }
@@ -88,7 +89,7 @@ func (f *filler) hasCaughtUp() bool { return f.m.srv.Now() < f.caughtUpUntil }
 
 // wantsRecords reports whether it is to have more than a stand-in does.
 func (f *filler) wantsRecords() bool {
-	return f.isWanted || f.m.IsHome() || f.m.standing.namesFirst(f.m.srv.Self.Server) || f.m.copy.Ran().Index > 0 && (f.m.seat() >= 0 || f.m.standing.lacksRecords())
+	return f.isWanted || f.isOverdue || f.m.IsHome() || f.m.standing.namesFirst(f.m.srv.Self.Server) || f.m.copy.Ran().Index > 0 && (f.m.seat() >= 0 || f.m.standing.lacksRecords())
 }
 
 // lacksRoom reports whether a server with no seat must fetch nothing. If it has records it goes on
@@ -118,7 +119,8 @@ func (f *filler) tick() {
 	}
 	if need := m.standing.needsFill; m.isSeated() && !f.isWanted {
 		isForGood := slices.ContainsFunc(m.standing.places[:charter.Seats], func(p *place) bool { return p.peer != nil && p.peer.Exposed })
-		f.isWanted = isStalled || isForGood || need.isRunning && m.srv.Peers.Waited(need.since, now) > timeout || now-f.seatedAt.since > limits.Absence
+		f.isWanted = isStalled || isForGood || need.isRunning && m.srv.Peers.Waited(need.since, now) > timeout
+		f.isOverdue = now-f.seatedAt.since > limits.Absence && (m.copy.Ran().Index > 0 || !m.srv.IsOverfull())
 	}
 	if now < f.tidyAt {
 		return
@@ -134,13 +136,17 @@ func (f *filler) tick() {
 	}
 	f.askForTestimonies(now)
 	switch {
-	case m.state == Outside && !m.IsHome() && !m.copy.IsEmpty() && !m.standing.consents && !f.isUnproven() && m.standing.areAllWhole():
+	case m.state == Outside && !m.IsHome() && !m.copy.IsEmpty() && !m.standing.consents && !f.isUnproven() && m.standing.areAllWhole() && !f.awaitsArchive():
 		m.copy.Delete()
 		m.deletedIn = m.epoch
 		m.save()
 	case m.state != Frozen && !f.isUnproven() && m.copy.Ran().Index > 0: // a ledger grows with no seat too
 		m.copy.Truncate(reference.TimeOf(min(m.srv.SteadyTime(), m.copy.Clock()).Wall().Add(-limits.Retention)))
 	}
+}
+
+func (f *filler) awaitsArchive() bool {
+	return f.m.srv.AwaitsArchive != nil && f.m.srv.AwaitsArchive(f.m.shard)
 }
 
 // askForReceipt has a member of a stalled shard take the newest receipt of each peer in turn. A peer that has a newer one
