@@ -17,6 +17,8 @@ import (
 const (
 	bytesEach      = 512 << 10
 	signaturesEach = 128
+	// A frame that is not routine has its signatures checked singly. One of this size holds about a firm's time in a sweep of them.
+	smallFrame = 4 << 10
 	// A bad signature spoils the batch, so its sender is kept out of sweeps for a while.
 	keptOutFor = 10 * time.Second
 )
@@ -79,7 +81,7 @@ func (b *sweeper) take(from transport.Peer, bytes []byte) bool {
 	sender := b.Checker.Charter().Member(from.Member)
 	h := heard{Event: Event{From: from, at: b.Now()}, bytes: bytes}
 	spent := b.spent.Of(sender.Firm)
-	if admission.IsPutOut(sender) || !frame.Routine(bytes) || h.at < b.keptOut[sender.ID] {
+	if admission.IsPutOut(sender) || !b.maySweep(bytes) || h.at < b.keptOut[sender.ID] {
 		return false
 	}
 	if spent.bytes += len(bytes); spent.bytes > bytesEach || !b.place(sender, &h) {
@@ -96,8 +98,14 @@ func (b *sweeper) take(from transport.Peer, bytes []byte) bool {
 	return true
 }
 
+// maySweep reports whether a frame is fit for a sweep. One that is not takes its connection away, and all replies behind it are then checked singly.
+// The later a client is, the more of those there are. So it also sweeps the small frames that answer its questions, doubts and hand-ins.
+func (b *sweeper) maySweep(bytes []byte) bool {
+	return frame.Routine(bytes) || !b.isServer() && len(bytes) <= smallFrame
+}
+
 func (b *sweeper) place(sender *charter.Member, h *heard) bool {
-	if !b.isServer() {
+	if !b.isServer() && frame.Routine(h.bytes) {
 		return true
 	}
 	if weight, ok := b.weighRequests(sender, h.bytes); ok {
@@ -108,9 +116,13 @@ func (b *sweeper) place(sender *charter.Member, h *heard) bool {
 	return h.source.enterNow()
 }
 
-// decodeOnTrust leaves a frame's signatures to the batch. It returns nil for a bad frame.
+// decodeOnTrust leaves a routine frame's signatures to the batch. It returns nil for a bad frame.
 func (b *sweeper) decodeOnTrust(h *heard) frame.Frame {
-	f, _ := b.decodeWith(b.batch.Checker(), h.From.Member, h.bytes) // it is decoded again, and the error logged then
+	checker := b.Checker
+	if frame.Routine(h.bytes) {
+		checker = b.batch.Checker()
+	}
+	f, _ := b.decodeWith(checker, h.From.Member, h.bytes) // it is decoded again, and the error logged then
 	return f
 }
 

@@ -105,3 +105,18 @@ func TestSeveralSweepersKeepEachServersFramesInOrder(t *testing.T) {
 		}
 	}
 }
+
+// A frame that a sweep leaves takes its connection with it, and the replies behind it are then checked singly.
+func TestAClientSweepsSmallFramesThatAreNotRoutineWithinTheirFirmsPlaces(t *testing.T) {
+	c, keys := chartertest.New(4, 4, 2, 1)
+	b := opener(t, c, keys)(c.Clients()[0]).sweepers[0] // which rests, as there are no rounds
+	from := transport.Peer{Member: c.Servers()[0]}
+	small, _ := frame.Encode(&frame.Judged{})
+	taken := 0
+	for taken <= placesEach && b.take(from, small) {
+		taken++
+	}
+	if taken != placesEach {
+		t.Errorf("%d frames were taken, with %d places", taken, placesEach)
+	}
+}

@@ -232,13 +232,18 @@ func (c *conn) finish(call *Call) {
 	c.forget(call)
 }
 
+func needsEscape(c rune) bool { return c < ' ' || c > '~' || c == '%' }
+
 // escape writes a reason as gRPC's header demands.
 func escape(reason string) string {
 	reason = reason[:min(len(reason), maxReason)]
+	if !strings.ContainsFunc(reason, needsEscape) { // as a refusal for overload, which must cost little
+		return reason
+	}
 	var b strings.Builder
 	b.Grow(len(reason))
 	for _, c := range []byte(reason) {
-		if c < ' ' || c > '~' || c == '%' {
+		if needsEscape(rune(c)) {
 			fmt.Fprintf(&b, "%%%02X", c)
 		} else {
 			b.WriteByte(c)
