@@ -75,3 +75,46 @@ func TestGetsStayDirectWhileAllMembersAreLate(t *testing.T) {
 		}
 	}
 }
+
+// No answer comes in time, so those that come too late are all that tells this queue from an outage.
+func TestAnswersToExpiredCallsNarrowTheBound(t *testing.T) {
+	const calls = 200
+	for _, op := range []session.Op{put("k", "v"), get("k")} {
+		w := newWorld(t, 1)
+		w.do(put("k", "v"))
+		var queue []frame.Call
+		w.onCalls(func(_ charter.ID, calls []frame.Call) bool { queue = append(queue, calls...); return true })
+		for range calls {
+			w.start(op)
+		}
+		w.run(timeout + time.Second)
+		w.serveCalls(w.members(0)[0], queue[:calls])
+		if room := w.s.Bound().Room(w.Now()); w.s.UnderWay() > 0 || room >= calls {
+			t.Errorf("%d calls are under way, and there is room for %d", w.s.UnderWay(), room)
+		}
+	}
+}
+
+func TestAnswersToExpiredDirectReadsNarrowTheBound(t *testing.T) {
+	const calls = 200
+	w := newWorld(t, 1)
+	w.do(put("k", "v"))
+	var answers []func()
+	w.onCalls(func(to charter.ID, calls []frame.Call) bool {
+		if to == w.members(0)[0] && calls[0].Direct {
+			answers = append(answers, w.answerDirectly(calls[0]))
+		}
+		return true
+	})
+	for range calls {
+		w.s.Start(session.Op{Kind: reference.Get, Key: []byte("k")}, session.TickEvery, func(*session.Result, error) {})
+		w.settle()
+	}
+	w.run(time.Second)
+	for _, deliver := range answers {
+		deliver()
+	}
+	if room := w.s.Bound().Room(w.Now()); len(answers) != calls || room >= calls {
+		t.Errorf("after %d answers there is room for %d", len(answers), room)
+	}
+}

@@ -15,13 +15,14 @@ import (
 //
 // Late answers need not mean a queue: every disk may be slow. If fewer calls are answered no sooner, the target is raised instead.
 type Bound struct {
-	size     float64
-	target   time.Duration
-	used     int
-	answered int           // in all
-	heardAt  time.Duration // when an answer last came, or a call left alone
-	period   answers       // since the target was last reviewed
-	earlier  delay         // of a late period, until one with far more or fewer calls has been compared with it, or one is not late
+	size      float64
+	target    time.Duration
+	used      int
+	answered  int           // in all
+	heardAt   time.Duration // when an answer last came, or a call left alone
+	waryUntil time.Duration // late answers have lately closed the bound
+	period    answers       // since the target was last reviewed
+	earlier   delay         // of a late period, until one with far more or fewer calls has been compared with it, or one is not late
 }
 
 // answers sums those of a period.
@@ -40,8 +41,12 @@ type delay struct {
 const (
 	// The least target is twice a window's, so the bound is idle while the windows keep theirs.
 	leastTarget, mostTarget = 500 * time.Millisecond, 2 * time.Second
+	// No time-out makes it less than this, which a calm union's answers seldom take.
+	shortestTarget = 125 * time.Millisecond
 	// So many more calls may leave at once while answers are quick.
 	boundBurst = 4096
+	// That is not so for waryFor after late answers have closed the bound, or a flood would fill the queue again as soon as that has drained.
+	waryFor = 2 * time.Second
 	// The target is reviewed so often.
 	reviewEvery = 250 * time.Millisecond
 )
@@ -74,8 +79,8 @@ func (b *Bound) Take(now time.Duration) Ticket {
 // Give says that a call is no longer in flight, whether or not it was answered.
 func (b *Bound) Give() { b.used-- }
 
-// Answered learns from the time that a call has taken.
-func (b *Bound) Answered(t Ticket, now time.Duration) {
+// Answered learns from the time that a call with some deadline has taken. It must also hear of answers that come after that.
+func (b *Bound) Answered(t Ticket, deadline, now time.Duration) {
 	b.answered++
 	b.heardAt = now
 	d := delay{took: max(now-t.At, 1), among: max(t.ahead, b.answered-t.answered)} // answers need not come in order
@@ -84,23 +89,38 @@ func (b *Bound) Answered(t Ticket, now time.Duration) {
 		b.reviewTarget()
 		b.period = answers{since: now}
 	}
-	fits := float64(2*d.among + boundBurst)
-	if d.took > b.target/2 {
-		fits = max(float64(d.among)*float64(b.target)/float64(d.took), FewCalls)
-	}
+	target := b.targetFor(t, deadline)
+	fits := b.fits(d, target, now)
 	step := 1 + 1/max(float64(d.among)/8, 16) // so that an eighth of the calls can move the bound by a factor of e
+	if isClosed := max(fits, b.size) <= float64(b.used); isClosed && d.took > target/2 {
+		b.waryUntil = now + waryFor
+	}
 	b.size = min(max(fits, b.size/step), b.size*step)
 }
 
-// AnsweredAfterLock is Answered for a call that may have waited for a lock. If it is late, that says nothing of the load.
-func (b *Bound) AnsweredAfterLock(t Ticket, now time.Duration) {
-	if now-t.At <= b.target/2 {
-		b.Answered(t, now)
+// fits returns the size that one answer calls for.
+func (b *Bound) fits(d delay, target, now time.Duration) float64 {
+	switch among := float64(d.among); {
+	case d.took > target/2:
+		return max(among*float64(target)/float64(d.took), FewCalls)
+	case now < b.waryUntil:
+		return max(2*among, b.size)
+	default:
+		return 2*among + boundBurst
 	}
 }
 
-// AnsweredTooLate learns of an answer to a call that has ended. A queue that is longer than the time-outs is no outage.
-func (b *Bound) AnsweredTooLate(now time.Duration) { b.heardAt = now }
+// AnsweredAfterLock is Answered for a call that may have waited for a lock. If it is late, that says nothing of the load.
+func (b *Bound) AnsweredAfterLock(t Ticket, deadline, now time.Duration) {
+	if now-t.At <= b.targetFor(t, deadline)/2 {
+		b.Answered(t, deadline, now)
+	}
+}
+
+// targetFor is shorter for a call with little time. Otherwise the queue would outgrow the time-outs before any answer seemed late.
+func (b *Bound) targetFor(t Ticket, deadline time.Duration) time.Duration {
+	return min(b.target, max((deadline-t.At)/2, shortestTarget))
+}
 
 func (a *answers) add(d delay, target time.Duration) {
 	a.count++
@@ -115,12 +135,9 @@ func (a *answers) add(d delay, target time.Duration) {
 func (b *Bound) reviewTarget() {
 	p := &b.period
 	mean, isLate := delay{p.sum.took / time.Duration(p.count), p.sum.among / p.count}, 2*p.late > p.count
-	fewer, more := mean, b.earlier
-	if fewer.among > more.among {
-		fewer, more = more, fewer
-	}
-	areApart := 4*fewer.among <= 3*more.among
-	switch isNoQueue := mean.among <= FewCalls || areApart && 8*fewer.took >= 7*more.took; {
+	areApart := 4*min(mean.among, b.earlier.among) <= 3*max(mean.among, b.earlier.among)
+	tookAsLong := (mean.took - b.earlier.took).Abs() <= mean.took/8
+	switch isNoQueue := mean.among <= FewCalls || areApart && tookAsLong; {
 	case !isLate:
 		b.earlier = delay{}
 	case isNoQueue:

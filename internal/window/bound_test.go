@@ -16,12 +16,13 @@ type boundedClient struct {
 
 	capacity int // of the link, in calls a second
 	delay    time.Duration
+	timeout  time.Duration
 	stopped  int // of each ten calls, so many are for a shard that answers none
 
 	sent     int
-	freeAt   time.Duration   // the link
-	inFlight []flight        // by their ends
-	tooLate  []time.Duration // when answers come for calls that have ended
+	freeAt   time.Duration // the link
+	inFlight []flight      // by their ends
+	tooLate  []flight      // that will be answered after their time-outs, in order
 }
 
 type flight struct {
@@ -30,10 +31,8 @@ type flight struct {
 	isAnswered     bool
 }
 
-const callTimeout = 5 * time.Second
-
 func newBoundedClient(capacity int, delay time.Duration) *boundedClient {
-	c := &boundedClient{now: time.Second, capacity: capacity, delay: delay}
+	c := &boundedClient{now: time.Second, capacity: capacity, delay: delay, timeout: 5 * time.Second}
 	c.entrance.Bound = window.NewBound()
 	return c
 }
@@ -52,10 +51,10 @@ func (c *boundedClient) offer(d time.Duration, perSecond int) (got outcomes) {
 		c.now += step
 		c.hear(&got)
 		for range perSecond / int(time.Second/step) {
-			if c.entrance.Came(c.now); c.entrance.Sheds(callTimeout) {
+			if c.entrance.Came(c.now); c.entrance.Sheds(c.timeout) {
 				got.refused++
 			} else {
-				c.entrance.Add(window.Entry[struct{}]{At: c.now, Timeout: callTimeout})
+				c.entrance.Add(window.Entry[struct{}]{At: c.now, Timeout: c.timeout})
 			}
 		}
 		for isBehind := true; isBehind; isBehind = c.entrance.IsBehind() {
@@ -72,12 +71,12 @@ func (c *boundedClient) offer(d time.Duration, perSecond int) (got outcomes) {
 }
 
 func (c *boundedClient) send(cameAt time.Duration) {
-	f := flight{Ticket: c.entrance.Bound.Take(c.now), cameAt: cameAt, endsAt: cameAt + callTimeout}
+	f := flight{Ticket: c.entrance.Bound.Take(c.now), cameAt: cameAt, endsAt: cameAt + c.timeout}
 	if c.sent++; c.sent%10 >= c.stopped {
 		c.freeAt = max(c.freeAt, c.now) + time.Second/time.Duration(c.capacity)
 		f.isAnswered, f.endsAt = c.freeAt+c.delay < f.endsAt, min(f.endsAt, c.freeAt+c.delay)
 		if !f.isAnswered {
-			c.tooLate = append(c.tooLate, c.freeAt+c.delay)
+			c.tooLate = append(c.tooLate, flight{Ticket: f.Ticket, cameAt: cameAt, endsAt: c.freeAt + c.delay})
 		}
 	}
 	place, _ := slices.BinarySearchFunc(c.inFlight, f.endsAt+1, func(f flight, at time.Duration) int { return cmp.Compare(f.endsAt, at) })
@@ -85,8 +84,8 @@ func (c *boundedClient) send(cameAt time.Duration) {
 }
 
 func (c *boundedClient) hear(got *outcomes) {
-	for ; len(c.tooLate) > 0 && c.tooLate[0] <= c.now; c.tooLate = c.tooLate[1:] {
-		c.entrance.Bound.AnsweredTooLate(c.now)
+	for ; len(c.tooLate) > 0 && c.tooLate[0].endsAt <= c.now; c.tooLate = c.tooLate[1:] {
+		c.entrance.Bound.Answered(c.tooLate[0].Ticket, c.tooLate[0].cameAt+c.timeout, c.now)
 	}
 	for ; len(c.inFlight) > 0 && c.inFlight[0].endsAt <= c.now; c.inFlight = c.inFlight[1:] {
 		f := c.inFlight[0]
@@ -94,7 +93,7 @@ func (c *boundedClient) hear(got *outcomes) {
 			got.timedOut++
 			continue
 		}
-		c.entrance.Bound.Answered(f.Ticket, c.now)
+		c.entrance.Bound.Answered(f.Ticket, f.cameAt+c.timeout, c.now)
 		got.served, got.slowest = got.served+1, max(got.slowest, c.now-f.cameAt)
 	}
 }
@@ -112,6 +111,20 @@ func TestAFullLinkStaysUsefulAndRecovers(t *testing.T) {
 			c.offer(2*time.Second, capacity/2)
 			if after := c.offer(time.Second, capacity/2); after.failed() > 0 || after.slowest > 50*time.Millisecond {
 				t.Errorf("two seconds after %d a second of %d: %+v", flood, capacity, after)
+			}
+		}
+	}
+}
+
+func TestAFullLinkStaysUsefulWithShortTimeOuts(t *testing.T) {
+	for _, timeout := range []time.Duration{400 * time.Millisecond, time.Second, 2 * time.Second} {
+		for _, flood := range []int{3000, 10_000} {
+			c := newBoundedClient(1000, 20*time.Millisecond)
+			c.timeout = timeout
+			c.offer(2*time.Second, 500)
+			c.offer(10*time.Second, flood)
+			if got := c.offer(10*time.Second, flood); got.served < 9000 || got.timedOut > 0 {
+				t.Errorf("offered %d a second, with time-outs of %v: %+v", flood, timeout, got)
 			}
 		}
 	}
