@@ -29,6 +29,8 @@ type signer struct {
 	floor   atomic.Int64 // it signs nothing at this height or below
 	last    signed
 	givenUp atomic.Int64 // the last height at which it signs no more, or 0
+	// took is about the longest that it has lately taken to record a vote, which is two syncs.
+	took time.Duration
 	// isUnsynced is set once the library has failed to sync its log. To record that log's size then would make its torn tail pass for damage.
 	isUnsynced atomic.Bool
 }
@@ -88,10 +90,12 @@ func (s *signer) sign(next signed, stamp *time.Time, encode func() []byte) ([]by
 		}
 	default:
 		next.Time, next.Bytes = *stamp, encode()
+		began := time.Now()
 		if err := s.recordWithLog(next); err != nil {
 			offer(s.failed, fmt.Errorf("cannot record a vote: %w", err))
 			return nil, err
 		}
+		s.took = max(time.Since(began), s.took/2)
 	}
 	return s.key.Sign(s.last.Bytes)
 }

@@ -19,6 +19,15 @@ const (
 	gossipFor    = 100 * time.Millisecond // and for how long after anything has happened
 )
 
+// A proposer syncs about as long as it takes to record recordsInProposal votes, from its last vote to its proposal.
+// One stall of the disk lengthens the wait for it by at most mostForSyncs.
+const recordsInProposal, mostForSyncs = 5, 10 * time.Second
+
+// proposalWait returns how long a proposer has in the first round. The others' disks are taken to be like this councillor's, which no rogue can slow.
+func (s *signer) proposalWait() time.Duration {
+	return max(proposeWait, min(recordsInProposal*s.took, mostForSyncs))
+}
+
 // roomIn returns the bytes of proposals for a block. The proposer must send it to all others within a round, or it is thrown away.
 // The first round may fail for a dead proposer. If more do, the links may be too slow for that size.
 func roomIn(round int32) int { return 512 << 10 >> min(max(round-1, 0), 3) }
@@ -64,7 +73,7 @@ func (c *chain) nudge() error {
 // height everyone gets time again, because a proposal can also come by way of others.
 func (c *chain) setProposeWait() {
 	round, validators := c.core.Round, c.core.Validators
-	c.settings.TimeoutPropose = proposeWait
+	c.settings.TimeoutPropose = c.signer.proposalWait()
 	if c.core.TriggeredTimeoutPrecommit { // the round is ending
 		round, validators = round+1, validators.CopyIncrementProposerPriority(1)
 	} else if c.core.Step > rounds.RoundStepNewRound {
