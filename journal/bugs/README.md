@@ -322,6 +322,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Hangs and other broken promises (H)
 
+- [bug-slow-council-syncs-stall-failover.md](bug-slow-council-syncs-stall-failover.md): with slow syncs at the councillors, a failover took 7.5 to 25 s.
 - [bug-leased-put-needs-a-stamp-key.md](bug-leased-put-needs-a-stamp-key.md): a put with a lease got a key that the access rules hid.
 - [bug-ended-leases-stop-all-expiry.md](bug-ended-leases-stop-all-expiry.md): a listing of the leases that took over 10 s was begun again for ever.
 - [bug-stopped-shard-stalls-all-expiries.md](bug-stopped-shard-stalls-all-expiries.md): endings that waited for a stopped shard took all the places.
