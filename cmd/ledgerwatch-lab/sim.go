@@ -63,6 +63,7 @@ bad disks and disasters.`,
 	cmd.Flags().BoolVar(&opts.Deals, "deals", false, "have clients make and repeat transactions of every kind, amid pauses, leaps of time and all amendments")
 	cmd.Flags().BoolVar(&opts.Readers, "readers", false, "have clients take snapshots, list and watch too")
 	cmd.Flags().BoolVar(&opts.Lulls, "lulls", false, "have clients call only in bursts, so that faults and readers meet sleeping shards")
+	cmd.Flags().BoolVar(&opts.RandomRogue, "random-rogue", false, "have a rogue alter, split, repeat and withhold its frames at random, also after the storm")
 	cmd.Flags().BoolVar(&opts.Keeping, "keeping", false, "narrow the links, amend the terms both ways, and judge which versions the disks keep and free")
 	cmd.Flags().BoolVar(&opts.Upkeep, "upkeep", false, "have the firms keep amending, and a client challenge old vouches")
 	return cmd

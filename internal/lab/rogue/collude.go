@@ -29,6 +29,8 @@ var plots = map[string]func(*Rogue) conduct{
 	OmitKeyAsAnother:  func(r *Rogue) conduct { return r.asAnother(conduct{claim: omitKey}) },
 	RewritePast:       lieInClaims(omitOldKey),
 	Withhold:          withholdResults,
+	Random:            func(r *Rogue) conduct { return r.atRandom(obstacles) },
+	RandomAndBold:     func(r *Rogue) conduct { return r.atRandom(boldHabits) },
 	LieInFlood:        lieInFlood,
 	AnswerFarLedger:   answerFarLedger,
 	AnswerDespiteLock: answerDespiteLock,

@@ -68,6 +68,9 @@ func (w *world) beginStorm() {
 	often(w.theme.disaster, fault{"threats of disaster", (*world).destroy})
 	often(w.theme.rogue, fault{"orders to the rogue", (*world).orderRogue})
 	often(w.theme.rogue && (w.theme.disks || w.oneIn(3)), fault{"conspiracies", (*world).conspire})
+	if w.RandomRogue && w.oneIn(3) { // from the founding on
+		w.after(0, func() { w.drawHabits(false) })
+	}
 	w.until(500*time.Millisecond, w.tendDisks)
 	w.until(time.Second, w.recoverShards)
 	for range w.stormFor / w.faultEvery {

@@ -24,7 +24,26 @@ const serveWithin, homeWithin = 20 * time.Second, 150 * time.Second
 // heal ends the storm, but for a last fault that the shards must bear.
 func (w *world) heal() {
 	w.logf("== the storm is over")
-	mend, open := w.leaveFault(), make([]int, w.shards)
+	mend := w.leaveFault()
+	comeHome := func() {
+		mend()
+		w.until(500*time.Millisecond, w.awaitHome)
+	}
+	w.demandService(w.stormFor, func() {
+		if w.result.Served = w.now - w.stormFor; !w.RandomRogue {
+			comeHome()
+			return
+		}
+		w.tryHabits(habitsAfterStorm, func() {
+			w.stormFor = w.now // the way home counts from the last
+			comeHome()
+		})
+	})
+}
+
+// demandService has each shard take a write and give all its keys, within serveWithin of some time.
+func (w *world) demandService(since time.Duration, then func()) {
+	open := make([]int, w.shards)
 	for _, key := range w.load.keys {
 		w.insist(session.Op{Kind: reference.Get, Key: []byte(key)}, open)
 	}
@@ -35,13 +54,11 @@ func (w *world) heal() {
 		w.insistOnListing(open)
 	}
 	w.until(100*time.Millisecond, func() bool {
-		w.result.Served = w.now - w.stormFor
 		w.discardFrozen()
 		stalled := slices.IndexFunc(open, func(calls int) bool { return calls > 0 })
 		if stalled < 0 {
-			mend()
-			w.until(500*time.Millisecond, w.awaitHome)
-		} else if w.now-max(w.stormFor, w.storm.discardedAt) > serveWithin {
+			then()
+		} else if w.now-max(since, w.storm.discardedAt) > serveWithin {
 			w.breach(serves, "%v", w.ledgers[stalled])
 		}
 		return stalled < 0
@@ -58,7 +75,7 @@ func (w *world) leaveFault() (mend func()) {
 			absent = more
 		}
 	}
-	isBearable := len(w.storm.hurt) == 0 && !w.oneIn(4)
+	isBearable := len(w.storm.hurt) == 0 && (w.RandomRogue || !w.oneIn(4))
 	if !isBearable {
 		w.retireRogue()
 	}

@@ -28,6 +28,7 @@ type plant struct {
 	pkg        string // that has it
 	isPayments bool   // those seeds must make payments
 	isDeals    bool   // or deals
+	isRandom   bool   // or have a random rogue
 	outside    string // a scenario of the check from outside that notices it too, if any
 	edits      []edit
 }
@@ -158,7 +159,7 @@ func expectAttack(t *testing.T, program string, p plant) {
 func expectNoticed(t *testing.T, program string, p plant) {
 	ctx, stop := context.WithCancel(t.Context())
 	lab := exec.CommandContext(ctx, program, "sim", "--seed", fmt.Sprint(p.digit), "--step", "10", "--seeds", "2000", "--parallel", "4",
-		fmt.Sprint("--payments=", p.isPayments), fmt.Sprint("--deals=", p.isDeals))
+		fmt.Sprint("--payments=", p.isPayments), fmt.Sprint("--deals=", p.isDeals), fmt.Sprint("--random-rogue=", p.isRandom))
 	lab.Env = append(os.Environ(), "LEDGERWATCH_PLANT="+p.name)
 	out, err := lab.StdoutPipe()
 	if err == nil {
@@ -174,7 +175,7 @@ func expectNoticed(t *testing.T, program string, p plant) {
 	for lines := bufio.NewScanner(out); lines.Scan(); {
 		// The seed must keep its promises without the plant, or it shows nothing.
 		var seed uint64
-		if _, err := fmt.Sscanf(lines.Text(), "seed %d BROKE", &seed); err == nil && sim.Run(seed, sim.Options{Payments: p.isPayments, Deals: p.isDeals}).Broken == nil {
+		if _, err := fmt.Sscanf(lines.Text(), "seed %d BROKE", &seed); err == nil && sim.Run(seed, sim.Options{Payments: p.isPayments, Deals: p.isDeals, RandomRogue: p.isRandom}).Broken == nil {
 			t.Logf("%.200s", lines.Text())
 			return
 		}

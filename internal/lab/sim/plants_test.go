@@ -17,6 +17,7 @@ const (
 	salvage     = "internal/server/member/salvage.go"
 	clocks      = "internal/server/member/clocks.go"
 	sessionTime = "internal/session/time.go"
+	returns     = "internal/server/policy/returns.go"
 	baseRule    = "internal/closing/base.go"
 )
 
@@ -31,6 +32,11 @@ func paying(rule string, edits ...edit) plant {
 // undoing takes out the mend of a bug, which seeds with deals must then meet.
 func undoing(bug string, digit int, edits ...edit) plant {
 	return plant{name: bug, digit: digit, isDeals: true, edits: edits}
+}
+
+// stalling takes out the mend of a way in which one rogue stopped a shard, which the random rogue must then find.
+func stalling(bug string, digit int, edits ...edit) plant {
+	return plant{name: bug, digit: digit, isRandom: true, edits: edits}
 }
 
 func (p plant) alsoIn(outside string) plant {
@@ -125,6 +131,13 @@ var plants = []plant{
 	aimed("below-watermark", "TestNoWriteIsSmuggledBelowAWatermark/(as_an_entry|at_a_closing)", never("internal/server/member/ledger.go", "«e.Time < m.watermark()»")),
 	aimed("sync-watermark", "TestNoWriteIsSmuggledBelowAWatermark/to_members_that_have_restarted", before("internal/server/watermarks.go", "if t == 0 {", "return")),
 	aimed("inherit-watermark", "TestNoWriteIsSmuggledBelowAWatermark", before(closer, "next := epoch.Epoch{", "watermark = 0")),
+
+	// The mends of stalls.
+	stalling("decoy-vouch", 4, always("internal/server/log.go", "«v.Epoch == e.Number»")),
+	stalling("split-watermark", 5, never(closer, "isWaived := «c.areFollowers(seat)»")),
+	stalling("fresh-pings", 6, never(returns, "«p.met.before > since»"), never(returns, "«p.restarted.before != 0»")),
+	stalling("ghost-consents", 3, before("internal/server/member/standing.go", "p.consent = chain.Authenticator{}", "p.asked.since = now")),
+	stalling("two-stories", 3, never("internal/server/member/deadlock.go", "«s.changing.isRunning»")),
 
 	// Old disks.
 	without("knows-empty", 8, always(member, "case «m.srv.IsHeirOf(e.Seats[seat].Incarnation)»")),

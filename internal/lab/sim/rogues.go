@@ -1,13 +1,19 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 )
 
 // orderRogue most often gives one of a few orders, so that each meets many states of the union.
 func (w *world) orderRogue(*machine, time.Duration) {
+	if w.RandomRogue {
+		w.drawHabits(w.oneIn(20))
+		return
+	}
 	b := pick(w, rogue.Behaviours()...)
 	if w.Payments && w.oneIn(4) {
 		b = pick(w, rogue.LiesToPayers()...)
@@ -20,6 +26,64 @@ func (w *world) orderRogue(*machine, time.Duration) {
 	w.storm.rogueIsLost = w.storm.rogueIsLost || b.Ends == rogue.Proven
 	w.storm.rogueHasFalseTime = w.storm.rogueHasFalseTime || b.Name == "wrong-clock"
 	w.order(b.Name)
+}
+
+// habitsAfterStorm is how many sets of habits the shards must serve beside, one after another, once nothing else is wrong.
+const habitsAfterStorm = 5
+
+// drawHabits gives the rogue new ones. Bold ones most often convict it, and it then gets no seat again.
+func (w *world) drawHabits(areBold bool) {
+	w.note("random habits")
+	if w.storm.rogueIsLost = true; areBold {
+		w.order(rogue.RandomAndBold)
+	} else {
+		w.order(rogue.Random)
+	}
+}
+
+// tryHabits demands service beside so many sets of habits. Before each the rogue is honest for a while, to get its seat back.
+func (w *world) tryHabits(sets int, then func()) {
+	if sets == 0 {
+		then()
+		return
+	}
+	w.order(rogue.Honest)
+	patience := w.now + time.Minute
+	w.until(500*time.Millisecond, func() bool {
+		if w.now < patience && w.ledgers[0].isAway() && !w.isRogueExposed() {
+			return false
+		}
+		w.drawHabits(sets == 1)
+		mend := w.crashBesideCandidate()
+		w.after(pick(w, 0, w.upTo(3*time.Second)), func() {
+			w.demandService(w.now, func() {
+				mend()
+				w.tryHabits(sets-1, then)
+			})
+		})
+		return true
+	})
+}
+
+// crashBesideCandidate takes a member away if the rogue has no seat, so that it may be asked to stand in. Some other firm must be able to.
+func (w *world) crashBesideCandidate() (mend func()) {
+	l, firms := w.ledgers[0], map[charter.Firm]bool{}
+	for _, id := range w.charter.Candidates(l.shard) {
+		firms[w.charter.Member(id).Firm] = true
+	}
+	if w.shards > 1 || l.isAway() || l.present.Seats.Has(w.storm.rogue) || len(firms) < charter.Seats+2 {
+		return func() {}
+	}
+	m := w.machines[pick(w, l.present.Seats[:]...).Server]
+	w.note("crashes beside a rogue candidate", m)
+	m.kill()
+	return func() { w.start(m) }
+}
+
+func (w *world) isRogueExposed() bool {
+	return slices.ContainsFunc(w.servers, func(m *machine) bool {
+		return len(m.running) > 0 && m.running[0].node().Docket().IsExposed(w.storm.rogue)
+	})
 }
 
 func (w *world) order(behaviour string) {

@@ -35,6 +35,7 @@ type Options struct {
 	Upkeep      bool      // has the firms keep amending, and a client challenge old vouches (upkeep.go)
 	Keeping     bool      // has narrow links and changing terms, and judges what disks keep and free (keeping.go)
 	Lulls       bool      // has clients call only in bursts, so that faults and readers meet sleeping shards (lulls.go)
+	RandomRogue bool      // has a rogue with random habits in every seed, beside which the shards must serve again and again (rogues.go)
 }
 
 // A Result is what came of one seed.

@@ -67,6 +67,10 @@ func TestDisksKeepJustTheVersionsThatHaveNotExpired(t *testing.T) {
 	playSeeds(t, 1, 6, "--keeping", sim.Options{Keeping: true}).expect("versions kept")
 }
 
+func TestShardsServeBesideARogueWithRandomHabits(t *testing.T) {
+	playSeeds(t, 1, 20, "--random-rogue", sim.Options{RandomRogue: true}).expect("random habits", "rogues exposed", "crashes beside a rogue candidate")
+}
+
 func TestASeedRepeatsWhateverItTells(t *testing.T) {
 	for _, seed := range []uint64{1, 4, 8} {
 		first, second := sim.Run(seed, sim.Options{StillAbsent: true}), sim.Run(seed, sim.Options{StillAbsent: true, Log: io.Discard, Frames: true})

@@ -1,0 +1,35 @@
+# A rogue with random habits
+
+> **Current.**
+
+Independent tests found five ways for one rogue to stop a shard, and the simulator had seen none. Each scripted rogue plays only an attack that somebody had thought of.
+
+`sim --random-rogue` has a rogue draw a few *habits*. Each drops, ignores, delays, repeats or alters one kind of frame or statement, towards some peers, and signs it anew.
+A habit lasts until the next order, since a rogue that flipped a coin for each frame would soon let a shard through by luck.
+After the storm the rogue stays. Five times it is honest until it has its seat back, draws new habits, and each shard must then serve within 20 s. If it has no seat, a member is crashed, so that it is asked to stand in.
+
+## What it finds
+
+Each mend was taken out by a plant, and seeds were run from 1 until one broke a promise. That is one search each, so the numbers are rough.
+
+| Without the mend of | First seed |
+|---|--:|
+| [fresh-pings-stop-shards](bugs/bug-fresh-pings-stop-shards.md) | 16 |
+| [decoy-vouch-stops-shards](bugs/bug-decoy-vouch-stops-shards.md) | 44 |
+| [two-stories-stop-a-shard](bugs/bug-two-stories-stop-a-shard.md) | 83 |
+| [split-watermark-stops-shards](bugs/bug-split-watermark-stops-shards.md) | 135 |
+| [ghost-consents-block-a-failover](bugs/bug-ghost-consents-block-a-failover.md) | 243 |
+| [longer-base-blocks-a-founding](bugs/bug-longer-base-blocks-a-founding.md) | None of 207, before the last change to the habits. It takes three steps in one order |
+
+With all mends in, 309 seeds kept every promise, and so did 95 with payments and readers. A seed takes about two seconds of one core. It has found no new bug so far.
+The habits were written and weighted by someone who knew these bugs, so the table overstates what it would find of others.
+
+## Wrong turns
+
+- **The first version found only the decoy,** in 60 seeds for each of three plants. The storm had most often cost the rogue its seat, or exposed it, and its habits then met nobody. So it now gets its seat back first, and habits that convict it come last.
+- **Most habits are harmless alone.** New incarnations in pings stop nothing unless the rogue also withholds its work. So each set has one habit that is an obstacle.
+- **A plant that took out too much** seemed to show the longer base in 30 seeds of 60. It had also let closers propose with one signature.
+
+## What it lacks
+
+It demands that locks end only once the rogue has gone, and does not demand that each false statement is proven or challenged. It orders no errands in advance, and forges no claims or supplies but by garbling. No councillor is a rogue.
