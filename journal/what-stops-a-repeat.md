@@ -25,6 +25,18 @@ The repeat of a lost record hears "unknown", with the reason. "Paid" would be fa
 So a write is marked only with the records that are put directly before it, and a batch orders its actions so. That is at most two marks for a payment, and one if its record has the payer's tag.
 Each key that a transaction with an idempotency key may write has an idempotency record too, which is two more items for each.
 
+These runs had four servers and the load on four cores of a crowded machine, with 8 shards and 1,000 accounts, for 12 s each. The share that the host withheld was not noted. Marks expire only after a day, so that work is not in them.
+
+|Servers' µs for a payment|Rules 5|Rules 6|
+|---|---|---|
+|Batches of 32, 4,000 payments a second|588, 586|888, 711|
+|Single payments, 600 a second|4,140, 4,228|3,886, 4,066|
+
+So marks cost a batch a fifth to a half more, and the p99 rose from 100 and 79 ms to 1,144 and 164 ms on those full cores. For single payments the cost is lost in the noise.
+
+**Upgrade.** A union of ead48d02 with four firms took the new program one firm at a time under batches and payments, and one firm went back meanwhile. An early switch was refused, and the later one failed no call.
+All 3,440 calls were then repeated, and every balance was exact.
+
 **Limits.** A union at rules 5 has none of this, and `status` says so. Payments from before the switch have no marks. To use a deleted record again within a day, on a shard that was once recovered, takes the right to read it.
 The model of transactions has no recovery, so it was not changed. The tests of package `reference` and the simulated scenes cover this.
 

@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -130,8 +131,15 @@ func (p *snapshot) startAgain() {
 func (p *snapshot) putToVote() {
 	p.cancel()
 	p.reading.end()
-	p.s.coordinate(p.txn, p.deadline-p.s.host.Now(), p.done)
+	p.s.coordinate(p.txn, p.deadline-p.s.host.Now(), func(r *TxnResult, err error) {
+		if errors.Is(err, ErrTooLarge) { // only for a vote, so it is sound, and will pass later
+			err = errTooLargeForAVote
+		}
+		p.done(r, err)
+	})
 }
+
+var errTooLargeForAVote = fmt.Errorf("%w (until a shard has three full members again, a transaction can get only %d bytes from it: get the keys one by one, at a revision)", ErrRefused, reference.MaxValues)
 
 // sign gives the receipt its transaction. That has no decider, so no shard would ever prepare it.
 func (p *snapshot) sign() error {
