@@ -173,12 +173,16 @@ func TestARecordThatWasDeletedOnPurposeServesAgainAfterARecovery(t *testing.T) {
 	d.openTheDay()
 	d.txn("then", payment)
 	u.AwaitHome()
-	old := must(u.Client("c2").Delete(labtest.Context(t), []byte("pay/"+record))).Signed().Epoch
+	other := u.Client("c2")
+	old := must(other.Delete(labtest.Context(t), []byte("pay/"+record))).Signed().Epoch
 	d.amend(u, charter.Change{Kind: charter.Recover, Shard: old.Shard, Epoch: old.Number, Term: time.Now().UTC().Format(time.RFC3339), Name: u.Charter.Called(old.Leader())})
-	d.txn("then", fmt.Sprintf(recordedPayment, "", record+"-other"))
+	eventually(t, "the recovery has ended the epoch", func() bool {
+		r, err := other.Do(labtest.Context(t), client.Op{Kind: client.Get, Key: []byte("pay/" + record), Ordered: true})
+		return err == nil && r.Signed().Epoch.Number > old.Number
+	})
 	d.txn("then", payment)
 	d.txn("else", payment)
-	d.holds("acct/a", "70")
+	d.holds("acct/a", "80")
 }
 
 func TestOnlyTheFaultyPaymentsOfABatchFail(t *testing.T) {
