@@ -7,10 +7,11 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
 )
 
-// After a planned stop no mark stands, so nothing but the returning server's own pace keeps all its shards from stopping at once.
-func TestShardsGoHomeAFewAtATime(t *testing.T) {
+// After a planned stop no mark stands, so all shards move as soon as the server has caught up. No write may wait long for that.
+func TestShardsGoHomeTogetherAndHoldUpNoWriteForLong(t *testing.T) {
 	const shards = 140
 	play(t, sim.Setting{Shards: shards}, func(s *scene) {
 		away := func() (n int) {
@@ -29,17 +30,24 @@ func TestShardsGoHomeAFewAtATime(t *testing.T) {
 		s.Kill(a)
 		s.Wait(2 * second)
 		s.Start(a)
-		most := 0
-		for waited := time.Duration(0); leads() < led; waited += second / 2 {
+		moving := time.Duration(0)
+		for waited, wide := time.Duration(0), (&wideScene{scene: s}); leads() < led; waited += second / 4 {
 			if waited > 15*second {
 				s.Fatalf("it leads %d shards, and has led %d", leads(), led)
 			}
-			before := leads()
-			s.Wait(second / 2)
-			most = max(most, leads()-before)
+			for shard := charter.Shard(0); shard < shards; shard += 5 {
+				s.Call(alice, put(wide.key(shard, 0), "v"), second, func(_ *session.Result, err error) {
+					if err != nil {
+						s.Errorf("a write to shard %d fails: %v", shard, err)
+					}
+				})
+			}
+			if s.Wait(second / 4); leads() > 0 && away() > 0 {
+				moving += second / 4
+			}
 		}
-		if most > 3*led/4 {
-			s.Errorf("%d of the %d shards that it leads came home at once", most, led)
+		if s.Wait(2 * second); moving > second/4 {
+			s.Errorf("it got its seats back over %v", moving)
 		}
 	})
 }

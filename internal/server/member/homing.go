@@ -1,7 +1,6 @@
 package member
 
 import (
-	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/internal/closing"
@@ -10,29 +9,8 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-// A shard stops while it goes home, for as long as its returning server takes over a dozen messages. With hundreds of shards
-// at once that is seconds. So the server tells only a few that it has caught up, and the next as each of those serves again.
-// The pace thus follows what it can do. See journal/going-home.md.
-
-// A homecoming is a shard's turn to go home.
-type homecoming struct {
-	m  *Member
-	at time.Duration
-}
-
-func (h homecoming) isOver(now time.Duration) bool {
-	return h.m.answersIn(h.m.epoch.Number) || now-h.at > homeWithin
-}
-
-// takeTurn gives a shard a turn to go home, if one is free.
-func (s *Server) takeTurn(m *Member, now time.Duration) (ok bool) {
-	s.homing = slices.DeleteFunc(s.homing, func(h homecoming) bool { return h.isOver(now) })
-	if len(s.homing) >= leastHoming+s.members/homingPart {
-		return false
-	}
-	s.homing = append(s.homing, homecoming{m, now})
-	return true
-}
+// A shard goes home as soon as its returning server has caught up. The shards that move together share the council's blocks and
+// the servers' syncs, so to move a few at a time would only make the trouble last longer. See journal/checks-under-load.md.
 
 // awaitTurn decides whether a server with no seat keeps quiet about having caught up. It never does towards a shard that needs it.
 func (s *standing) awaitTurn(now time.Duration) {
@@ -49,7 +27,7 @@ func (s *standing) awaitTurn(now time.Duration) {
 	if v.Broken() {
 		return
 	}
-	if s.awaitsTurn = s.wouldCostVersions(lineup); s.awaitsTurn || s.hasTurn {
+	if s.awaitsTurn = s.wouldCostVersions(lineup); s.awaitsTurn {
 		return
 	}
 	v.Full |= policy.Only(s.self)
@@ -57,8 +35,7 @@ func (s *standing) awaitTurn(now time.Duration) {
 	// While it catches up with other shards its vouches would lag, and it would lose the seat again.
 	s.couldGoHome.runWhile(next.Seats.Has(s.self), now)
 	isEarly := m.srv.Fetches.IsBusy(now) && now-s.couldGoHome.since < awaitsOthersFor
-	s.hasTurn = s.couldGoHome.isRunning && !isEarly && m.srv.takeTurn(m, now)
-	s.awaitsTurn = !s.hasTurn
+	s.awaitsTurn = !s.couldGoHome.isRunning || isEarly
 }
 
 // wouldCostVersions reports whether this server lacks old versions, and could take the seat of a member that may have them.

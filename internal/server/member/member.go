@@ -122,7 +122,6 @@ func Restore(srv *Server, s charter.Shard, c *store.Copy, saved []byte) (*Member
 
 func newMember(srv *Server, s charter.Shard, c *store.Copy) *Member {
 	m := &Member{srv: srv, shard: s, copy: c}
-	srv.members++
 	m.hasLapses = len(m.srv.Note(m.shard, []byte{noteLeaps})) > 0
 	m.standing, m.filler, m.resolver, m.tracker = &standing{m: m}, newFiller(m), resolver{m: m}, tracker{m: m}
 	return m

@@ -35,10 +35,9 @@ type standing struct {
 	sawStop     bool          // some member has stopped
 	isAlone     bool          // this one has, with no peer's wish to show
 	consents    bool
-	wasTroubled bool // at the last step: see calm.go
-	awaitsBeat  bool // to make a change that is not urgent
-	hasTurn     bool // to go home: see homing.go
-	couldGoHome timer
+	wasTroubled bool  // at the last step: see calm.go
+	awaitsBeat  bool  // to make a change that is not urgent
+	couldGoHome timer // see homing.go
 	clockBehind timer // runs while the shard serves, and its clock is behind
 	atFault     timer // runs while this server keeps pausing, and a member complains of it
 	awaitsTurn  bool
