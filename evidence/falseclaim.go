@@ -143,6 +143,9 @@ func (p *FalseClaim) Try(c *charter.Checker, past Past) (*Guilt, error) {
 	return guiltAt(&epoch.SignedVouch{Vouch: epoch.Vouch{Shard: m.Shard, Epoch: m.Epoch, Point: m.Point}, By: m.By}, signed, required), nil
 }
 
+// ErrTrueClaim reports a claim that has the right line at the disputed position.
+var ErrTrueClaim = errors.New("the server signed just what the rules require")
+
 func (t *trial) run() (signed, required string, err error) {
 	claim, through := &t.Claim, t.Claim.Query.Through
 	m, err := t.open(claim.Checkpoint)
@@ -168,7 +171,7 @@ func (t *trial) run() (signed, required string, err error) {
 	}
 	truth, err := t.truth(m)
 	if err == nil && truth.Equal(claimed) {
-		err = errors.New("the server signed just what the rules require")
+		err = ErrTrueClaim
 	}
 	at := fmt.Sprint("as of revision ", through)
 	if claim.Query.Changes {

@@ -233,6 +233,9 @@ type Dispute struct {
 	Line  evidence.Line
 }
 
+// ID names the signed claim, as [Judged] does.
+func (f *Dispute) ID() wire.Hash { return wire.Sum(f.Claim.By.Append(f.Claim.Statement(), nil)) }
+
 func (*Dispute) kind() kind { return kindDispute }
 
 func (f *Dispute) append(b []byte, _ *coder) []byte { return f.Line.Append(f.Claim.Append(b)) }

@@ -29,7 +29,7 @@ func (w *Witness) examineAnswer(c *store.Copy, r *record, q *inquiry) {
 		if p, err := proving.NewWrongResult(w.cfg.Checker, v, start, proving.Asked{Entries: l, Read: read}, c.Nodes); err == nil {
 			w.submit(p, q.conclude)
 		} else if !isTrue && (isKnown && v.Point.Index > c.Floor().Index || q.isBeforeFill(c)) {
-			w.challenge(q, read)
+			w.challengeInTurn(q, read)
 		}
 	})
 }

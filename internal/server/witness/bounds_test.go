@@ -56,7 +56,7 @@ func TestADisputeOverALongLedgerDoesNotHoldTheServerUp(t *testing.T) {
 	query := reference.Query{Spans: reference.Spans{reference.Only(put.Key)}, Through: put.Record.Revision}
 	dispute := func(picked ...reference.Change) (longest time.Duration) {
 		claim := r.shard.Claim(r.rogue, r.last, query, picked...)
-		r.Disputed(r.accomplice.Signer.Member, &frame.Dispute{Claim: *claim, Line: evidence.Line{Key: put.Key, Revision: query.Through}})
+		r.Disputed(peerOf(r.accomplice), &frame.Dispute{Claim: *claim, Line: evidence.Line{Key: put.Key, Revision: query.Through}})
 		return r.wait(10 * time.Second)
 	}
 	if longest := dispute(put); longest > 50*readTakes || r.isProven() {

@@ -10,17 +10,21 @@ import (
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/proving"
 	"quayside.example/ledgerwatch/internal/storage/store"
+	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
 // Disputed takes a genuine claim that a client has seen contradicted, and builds the proof if it is false.
-func (w *Witness) Disputed(from charter.ID, f *frame.Dispute) {
-	claim, accused := &f.Claim, f.Claim.By.Seal.Server
+// The client sends it again until its signer is exposed, or it is told that the claim is judged.
+func (w *Witness) Disputed(peer transport.Peer, f *frame.Dispute) {
+	from, claim, accused := peer.Member, &f.Claim, f.Claim.By.Seal.Server
+	judged := func() { w.cfg.Send(peer, &frame.Judged{IDs: []wire.Hash{f.ID()}}) }
 	// A lane holds one dispute of each server, since one proof is enough, and a claim may be large.
 	w.work.add(lane{member: from, cause: dispute}, task{id: wire.Sum(wire.AppendUint(nil, accused)), do: func() {
 		c := w.cfg.Store.Copy(claim.Shard)
 		if w.ignores(accused) {
+			judged()
 			return
 		}
 		if head := claim.Head(); !c.Has(claim.Point) || w.Refutes(&head.Vouch) {
@@ -29,8 +33,10 @@ func (w *Witness) Disputed(from charter.ID, f *frame.Dispute) {
 		}
 		w.prepare(loop.ForFirm(w.cfg.Checker.Charter().Member(from).Firm), c, claim.Checkpoint.Index, claim.Point, func(l past) {
 			p, err := proving.NewFalseClaim(w.cfg.Checker, claim, f.Line, w.earliestRoot(c, claim), l)
+			var write uint64
 			if err != nil {
-				if write, later := w.vouchForRuledOut(c, claim, l); later != nil {
+				var later *epoch.SignedVouch
+				if write, later = w.vouchForRuledOut(c, claim, l); later != nil {
 					p, err = proving.NewBrokenWatermark(w.cfg.Checker, claim, f.Line, write, later, l)
 				}
 			}
@@ -39,12 +45,15 @@ func (w *Witness) Disputed(from charter.ID, f *frame.Dispute) {
 				w.submit(p, nil)
 			case c.Ran().Index >= claim.Point.Index && (!hasState(c, claim.Checkpoint) || errors.Is(err, evidence.ErrTooLarge)):
 				w.examineClaim(from, claim.Head(), 1)
+			case errors.Is(err, evidence.ErrTrueClaim) && write == 0 && w.recordOf(&claim.Head().Vouch, claim.By) != nil:
+				judged() // only a member of that epoch is sure to have any write that the claim has ruled out
 			}
 		})
 	}})
 }
 
-// vouchForRuledOut returns the first write beyond a claim's ledger, if that is dated below its revision, and the nearest vouch of its process for that.
+// vouchForRuledOut returns the first write beyond a claim's ledger, if that is dated below its revision, or else 0.
+// It also returns the nearest vouch of its process for that write, or nil.
 func (w *Witness) vouchForRuledOut(c *store.Copy, claim *evidence.Claim, l past) (uint64, *epoch.SignedVouch) {
 	for index := claim.Point.Index + 1; index <= c.Head().Index; index++ {
 		point, _ := c.PointAt(index)
@@ -61,7 +70,7 @@ func (w *Witness) vouchForRuledOut(c *store.Copy, claim *evidence.Claim, l past)
 				return index, v
 			}
 		}
-		break
+		return index, nil
 	}
 	return 0, nil
 }

@@ -27,7 +27,7 @@ func (r *rig) disputeClaim(by *evidencetest.Process, invent func(*reference.Outc
 	invented := *r.last
 	invent(&invented)
 	claim := r.shard.Claim(by, &invented, reference.Query{Spans: reference.Spans{reference.Only(put.Key)}, Through: put.Record.Revision})
-	r.Disputed(r.honest.Signer.Member, &frame.Dispute{Claim: *claim, Line: evidence.Line{Key: put.Key, Revision: put.Record.Revision}})
+	r.Disputed(peerOf(r.honest), &frame.Dispute{Claim: *claim, Line: evidence.Line{Key: put.Key, Revision: put.Record.Revision}})
 }
 
 var inventions = map[string]func(*reference.Outcome){
@@ -112,7 +112,7 @@ func (r *rig) disputeOldVersion(by *evidencetest.Process, times int) *frame.Disp
 	r.settle()
 	claim := r.shard.Claim(by, r.last, reference.Query{Spans: reference.Spans{reference.Only(put.Key)}, Through: put.Record.Revision})
 	dispute := &frame.Dispute{Claim: *claim, Line: evidence.Line{Key: put.Key, Revision: put.Record.Revision}}
-	r.Disputed(r.honest.Signer.Member, dispute)
+	r.Disputed(peerOf(r.honest), dispute)
 	return dispute
 }
 

@@ -12,11 +12,13 @@ import (
 )
 
 // Doubted tells a client which of other members' answers and results this server's own copy bears out. It replays nothing.
+//
+// Doubts have a share of time of their own. Behind replays they would be late, and the client would then hand them in, to be replayed too.
 func (w *Witness) Doubted(from transport.Peer, f *frame.Doubts) {
-	w.work.add(lane{member: from.Member, cause: doubts}, task{id: wire.Sum(wire.AppendUint(nil, f.ID)), bytes: frame.Size(f), do: func() {
+	w.lookUps.add(lane{member: from.Member, cause: doubts}, task{id: wire.Sum(wire.AppendUint(nil, f.ID)), bytes: frame.Size(f), do: func() {
 		reply := &frame.BorneOut{ID: f.ID, Findings: make([]frame.Finding, len(f.Doubts))}
 		for i := range f.Doubts {
-			w.work.pause()
+			w.lookUps.pause()
 			reply.Findings[i] = w.find(from.Member, &f.Doubts[i])
 		}
 		w.cfg.Send(from, reply)
@@ -39,7 +41,7 @@ func (w *Witness) find(asker charter.ID, d *frame.Doubt) frame.Finding {
 		return frame.NotYet
 	case !isKnown:
 	case d.IsOfEntry:
-		own, isKnown = c.ResultsAt(at)
+		own, _, isKnown = c.ResultsAt(at)
 	default:
 		var record reference.Record
 		record, isKnown = recordAt(c, d.Key, at)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -20,6 +21,7 @@ type inquiry struct {
 	vouch        epoch.SignedVouch
 	step         *step              // of the entry that came with it, if any
 	read         *reference.Request // that it is said to answer, if any
+	bringer      charter.ID
 	mayChallenge bool
 	looks        int
 	judged       func() // tells whoever keeps the vouch that it need not any more; or nil
@@ -101,28 +103,16 @@ func (w *Witness) examine(l lane, q *inquiry) {
 		w.replay(c, q, start, own != nil)
 	case own == nil && q.looks < mostLooks:
 		w.queue(l, q)
-	case own != nil, q.mayChallenge && !isHere && v.Point.Index > c.Floor().Index && !c.IsEmpty(), q.isBeforeFill(c):
-		w.challenge(q, w.doubtedRead(c, q))
+	case own != nil:
+		w.challenge(q, nil)
+	case q.mayChallenge && !isHere && v.Point.Index > c.Floor().Index && !c.IsEmpty(), q.isBeforeFill(c):
+		w.challengeInTurn(q, w.doubtedRead(c, q))
 	}
 }
 
 // isSetAside reports whether a copy has had an entry, and has left it for another ledger, as a follower does that gives way in a fork.
 func isSetAside(c *store.Copy, p reference.Point) bool {
 	return !c.Has(p) && store.Bare{Copy: c}.Find(p) != nil
-}
-
-// challenge demands the ledger behind a vouch, and the record for the read that it answers, unless that is nil.
-func (w *Witness) challenge(q *inquiry, read *reference.Request) {
-	ch := proving.NewReadChallenge(w.cfg.Signer, &q.vouch, read)
-	if w.cfg.Docket.IsDelivering(ch) {
-		return
-	}
-	canJudge := w.cfg.Store.Copy(q.vouch.Shard).Ran().Index > 0
-	w.cfg.Docket.Deliver(ch, func(answer []byte) {
-		if answer != nil && canJudge {
-			q.conclude()
-		}
-	})
 }
 
 // noteStray keeps a vouch for a ledger that is not here, and shows the third member the nearest that is.
@@ -137,10 +127,14 @@ func (w *Witness) noteStray(c *store.Copy, r *record, v *epoch.SignedVouch, othe
 	}
 }
 
-// ownVouch returns what this server has said of the results of a vouch's entry, or nil.
+// ownVouch returns what this server has said of the results of a vouch's entry, or nil. If it has run that entry only to catch up,
+// and got the same results, it returns the vouch itself. That spares a replay of all since the last checkpoint.
 func (w *Witness) ownVouch(c *store.Copy, v *epoch.SignedVouch) *epoch.Vouch {
 	if !c.Has(v.Point) || !v.HasResults() {
 		return nil
+	}
+	if root, checkpoint, isKnown := c.ResultsAt(v.Point); isKnown && root == v.Results && checkpoint == v.Checkpoint {
+		return &v.Vouch
 	}
 	for _, own := range w.cfg.Logged(c.Note(v.Point.Index).Said, v.Shard, v.Point) {
 		if own.By.Seal.Server == w.cfg.Self.Server && own.HasResults() {

@@ -16,6 +16,8 @@ const (
 	lookAgain, mostLooks = 700 * time.Millisecond, 4
 	// The work takes one part in workShare of the server's goroutine, after a burst of workBurst.
 	workShare, workBurst = 5, 20 * time.Millisecond
+	// Answering doubts takes one part in lookUpShare besides.
+	lookUpShare = 5
 	// A task that has run for workSlice lets the server and the other accounts go on, before it takes its next entry.
 	workSlice = time.Millisecond
 )
@@ -28,9 +30,12 @@ const (
 	keptBranches   = 16      // of one shard, that wait for one peer
 	keptSeals      = 128     // of one peer
 	mostQueued     = 128     // tasks in one lane
+	mostKept       = 1024    // or so many, if a client would otherwise send them again
 	laneBytes      = 1 << 20 // and what they hold
 	mostPerTurn    = 16      // tasks
 	mostPerTick    = 512     // tasks
 	mostJobs       = 2       // of one account, that workers have at a time
+	mostInLine     = 1024    // challenges to one server that wait, of those that one firm has caused
+	mostOfLine     = 2       // and that the docket has, which leaves it room for contradictions
 	longestTrail   = 4096
 )

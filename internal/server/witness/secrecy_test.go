@@ -51,7 +51,7 @@ func TestAProofShowsNoKeyToAClientThatMayNotReadIt(t *testing.T) {
 			r.runLater()
 			r.settle()
 			claim := r.shard.Claim(r.rogue, r.last, reference.Query{Spans: reference.Spans{reference.Only(put.Key)}, Through: put.Record.Revision})
-			r.Disputed(r.honest.Signer.Member, &frame.Dispute{Claim: *claim, Line: evidence.Line{Key: put.Key, Revision: put.Record.Revision}})
+			r.Disputed(peerOf(r.honest), &frame.Dispute{Claim: *claim, Line: evidence.Line{Key: put.Key, Revision: put.Record.Revision}})
 		},
 		"a challenge to an answer": func(r *rig) {
 			read := r.honest.Get(secretKey).Request

@@ -5,7 +5,7 @@
 //
 //   - It remembers the newest statements of each member of a shard's last epochs, and swaps them with the others (record.go).
 //   - It holds every other vouch against those, and against the server's own ledger and log (examine.go).
-//     One that it can neither confirm nor disprove draws a challenge.
+//     One that it can neither confirm nor disprove draws a challenge (lines.go).
 //   - It checks the answers to direct reads that clients hand in (answers.go) or doubt (doubts.go), and the claims that they dispute (claims.go).
 //   - It keeps a follower's side of each epoch's end until the other has compared it (kept.go).
 //   - It proves the false state root from which its own copy has diverged (diverged.go).
@@ -59,6 +59,8 @@ type Witness struct {
 	shards   [][]*sitting       // the last epochs of each in which this server has sat, oldest first
 	chains   map[charter.ID]*recentSeals
 	work     work
+	lookUps  work                 // for doubts alone
+	lines    map[charter.ID]*line // by the accused
 	swap     swap
 	spots    spots
 	swapAt   time.Duration
@@ -73,7 +75,9 @@ func New(cfg Config) *Witness {
 	w := &Witness{
 		cfg: cfg, epochs: make([]*epoch.Certified, shards), shards: make([][]*sitting, shards),
 		chains: map[charter.ID]*recentSeals{}, swap: swap{}, inquests: map[charter.Shard]*inquest{},
-		work: work{host: cfg.Host, firmOf: firmOf, share: loop.TimeShare{Parts: workShare, Burst: workBurst}},
+		work:    work{host: cfg.Host, firmOf: firmOf, share: loop.TimeShare{Parts: workShare, Burst: workBurst}},
+		lookUps: work{host: cfg.Host, firmOf: firmOf, share: loop.TimeShare{Parts: lookUpShare, Burst: workBurst}},
+		lines:   map[charter.ID]*line{},
 	}
 	w.loadBranches()
 	return w
@@ -134,14 +138,14 @@ func (w *Witness) sight(from charter.ID, s frame.Sighting, e *reference.Entry, j
 	case *epoch.Vouch:
 		// A server that passes a vouch on has its ledger, or will challenge it itself.
 		isSwapped := from != by.Seal.Server && w.cfg.Checker.Charter().Is(from, charter.Server)
-		q := &inquiry{vouch: epoch.SignedVouch{Vouch: *said, By: by}, read: s.Read, mayChallenge: !isSwapped && e == nil, judged: judged}
+		q := &inquiry{vouch: epoch.SignedVouch{Vouch: *said, By: by}, read: s.Read, bringer: from, mayChallenge: !isSwapped && e == nil, judged: judged}
 		if isSwapped && w.cfg.HasCompared(&q.vouch) {
 			return
 		}
 		if e != nil {
 			q.step = &step{e.Before(), e.Digest()}
 		}
-		w.queue(lane{member: from, cause: sighting, signer: by.Seal.Server}, q)
+		w.queue(lane{member: from, cause: sighting, signer: by.Seal.Server, isKept: judged != nil}, q)
 	case *epoch.Successor:
 		if r := w.recordOf(said, by); r != nil && r.noteSuccessor(said, by) {
 			w.checkRecord(r)
@@ -161,5 +165,7 @@ func (w *Witness) Tick() {
 	}
 	w.swap.flush(func(to charter.ID, f frame.Frame) { w.cfg.Send(transport.Peer{Member: to}, f) })
 	w.tickSpots(now)
+	w.moveLines()
+	w.lookUps.run()
 	w.work.run()
 }

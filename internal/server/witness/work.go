@@ -16,7 +16,15 @@ type lane struct {
 	member  charter.ID
 	cause   cause
 	signer  charter.ID // of a sighting, since an honest client brings what rogues have sent it
+	isKept  bool       // a client keeps these until they are judged
 	isAgain bool       // these are second looks, which must leave room for first ones
+}
+
+func (l lane) room() int {
+	if l.isKept {
+		return mostKept
+	}
+	return mostQueued
 }
 
 type cause uint8
@@ -95,7 +103,7 @@ func (k *work) add(l lane, t task) {
 	for i := range queued {
 		bytes += queued[i].bytes
 	}
-	if len(queued) >= mostQueued || bytes >= laneBytes || slices.ContainsFunc(queued, func(o task) bool { return o.id == t.id }) {
+	if len(queued) >= l.room() || bytes >= laneBytes || slices.ContainsFunc(queued, func(o task) bool { return o.id == t.id }) {
 		return
 	}
 	if a.tasks[l] = append(queued, t); len(queued) == 0 {
