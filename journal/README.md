@@ -183,7 +183,8 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 ## Overload and failover
 
 - [slow-machines.md](slow-machines.md): counting a server's stalls; and two stalls of the union's time.
-- [going-home.md](going-home.md): H1260 to H1264; a returning server sets the pace of its shards, and windows lend each other room.
+- [checks-under-load.md](checks-under-load.md): late checks made more checks; one queue in the client, and shards that go home at once.
+- [going-home.md](going-home.md): H1260 to H1264; a returning server sets the pace of its shards, and windows lend each other room. *Partly superseded.*
 - [steps-of-a-change.md](steps-of-a-change.md): what a change of epoch and a firm's return wait for, and H1500, in which a slow machine cost the wrong server its seat.
 - [failover-under-load.md](failover-under-load.md): statuses, small fetches and a trickle of epochs made a failover feed on itself.
 - [one-window.md](one-window.md): one rule for how much clients and leaders have under way, and for fair shares.

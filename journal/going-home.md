@@ -1,6 +1,6 @@
 # Shards go home a few at a time
 
-> **Current.** [H1265](bugs/bug-h1265-late-answers-taken-for-a-queue.md) was mended later.
+> **Partly superseded** by [checks-under-load.md](checks-under-load.md): shards no longer take turns. [H1265](bugs/bug-h1265-late-answers-taken-for-a-queue.md) was mended later.
 
 ## The problem
 

@@ -11,7 +11,7 @@ type Label struct {
 // answerSuffix follows a challenge's name in that of its answer.
 const answerSuffix = "-answer"
 
-// Unjudged names the file in which a client keeps the vouches that it is still handing in. That is no evidence yet.
+// Unjudged names the file in which a client keeps the vouches and claims that it is still handing in. That is no evidence yet.
 const Unjudged = "unjudged"
 
 // A Shelf stores a Docket's files. It deals with its own failures.

@@ -346,8 +346,8 @@ func (r *round) compare(p *part, m *frame.Claim, now time.Duration) (agree bool)
 		}
 		lines, disputed := m.Compare(&other.Claim.Claim)
 		if disputed != nil {
-			r.s.dispute(p.epoch, m.Signed().Claim, disputed, now)
-			r.s.dispute(p.epoch, other.Signed().Claim, disputed, now)
+			r.s.dispute(p.epoch, m, other, disputed, now)
+			r.s.dispute(p.epoch, other, m, disputed, now)
 			agree = false
 			continue
 		}
@@ -378,15 +378,8 @@ func (r *round) noteSettled(p *part) {
 }
 
 // dispute hands a claim to the other members, who can prove it false if it is. Only they can tell which of two is.
-func (s *Session) dispute(e *epoch.Certified, m evidence.Claim, at *evidence.Line, now time.Duration) {
-	accused := s.peer(m.By.Seal.Server)
-	if accused.doubtedUntil = now + doubtFor; now < accused.disputeAt {
-		return
-	}
-	accused.disputeAt = now + disputeEvery
-	for _, id := range e.Seats.Servers() {
-		if id != accused.id {
-			s.send(id, &frame.Dispute{Claim: m, Line: *at})
-		}
-	}
+func (s *Session) dispute(e *epoch.Certified, m, rival *frame.Claim, at *evidence.Line, now time.Duration) {
+	claim, members := m.Signed().Claim, e.Seats.Servers()
+	s.peer(claim.By.Seal.Server).doubtedUntil = now + doubtFor
+	s.checks.Dispute(&frame.Dispute{Claim: claim, Line: *at}, rival.Signed().By.Seal.Server, members[:])
 }

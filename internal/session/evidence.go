@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/docket"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session/checking"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -20,7 +21,7 @@ func (s *Session) openDocket(shelf docket.Shelf) (err error) {
 	if shelf == nil {
 		shelf = docket.Memory{}
 	}
-	s.restoreHandIns(shelf)
+	s.checks = checking.Open(checksClient{s}, s.checker, s.signer.Member, shelf)
 	latest := func() reference.Time {
 		t, _ := s.clock().Latest(s.host.Now())
 		return t

@@ -284,6 +284,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-a1203-answers-that-are-only-sampled.md](bug-a1203-answers-that-are-only-sampled.md): a false answer to a direct read could go unproven if a write overtook it.
 - [bug-a2764-fork-after-giving-way.md](bug-a2764-fork-after-giving-way.md): a follower that had taken the other side of a fork compared it with nothing.
 - [bug-a605-loss-after-a-new-seat.md](bug-a605-loss-after-a-new-seat.md): the manual still listed a loss that an honest server no longer admits.
+- [bug-false-listing-behind-a-cut.md](bug-false-listing-behind-a-cut.md): a dispute was sent once, and forgotten.
+- [bug-handed-in-answers-pile-up.md](bug-handed-in-answers-pile-up.md): witnesses dropped the challenges that handed-in answers needed.
 - [bug-a3440-two-signings-at-once.md](bug-a3440-two-signings-at-once.md): two runs of `charter sign` at once signed rival amendments.
 - [bug-a3501-two-colluders-false-listing.md](bug-a3501-two-colluders-false-listing.md): nobody shows the third member a listing that the other two have falsified. Open.
 - [bug-a3502-a-fetched-version-displaces-one-that-was-run.md](bug-a3502-a-fetched-version-displaces-one-that-was-run.md): one more invented state convicted the server that filled from it.
@@ -539,6 +541,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-h2075-excuse-freezes-members.md](bug-h2075-excuse-freezes-members.md): one frame froze both honest members of a shard for minutes.
 - [bug-h2076-outsider-unseats-every-leader.md](bug-h2076-outsider-unseats-every-leader.md): one server unseated the honest leader of every shard, over and over.
 - [bug-h2760-h2761-one-signer-ends-an-audit.md](bug-h2760-h2761-one-signer-ends-an-audit.md): a receipt got no verdict if one signer lacked the ledger, though the others had it.
+- [bug-three-firms-return.md](bug-three-firms-return.md): late checks kept a union overloaded, and shards went home in turns.
 - [bug-h2331-era-base-at-the-last-receipt.md](bug-h2331-era-base-at-the-last-receipt.md): `status` advised a second `recover` that was not needed.
 - [bug-h3442-status-is-silent-about-full-disks.md](bug-h3442-status-is-silent-about-full-disks.md): `status` gave no warning while no server could take a seat.
 - [bug-h3445-councillors-that-start-too-soon.md](bug-h3445-councillors-that-start-too-soon.md): a councillor keeps its votes in each rival successor apart.

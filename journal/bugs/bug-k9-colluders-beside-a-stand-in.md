@@ -11,7 +11,7 @@
 **Fix.** A witness whose copy has diverged asks each member in turn for the receipts that it keeps, and the stand-in has one for each checkpoint. It replays from the last root that is its own to the first that is not.
 The proof is the old `WrongResult`, so nothing new can convict. A walk is at most two segments long, and walks grow rarer, down to one in twenty minutes.
 
-**A false result** that leaves the state true is seen only by its client, which cannot tell. So the client [keeps what the two have signed](../../internal/session/unconfirmed.go), and asks the shard's other servers about it in `Doubts`.
+**A false result** that leaves the state true is seen only by its client, which cannot tell. So the client [keeps what the two have signed](../../internal/session/checking/unconfirmed.go), and asks the shard's other servers about it in `Doubts`.
 One that has caught up looks a read up among the key's versions, and remembers the results of the last 50,000 entries that it ran to catch up. The client hands in only what is refuted, and the proof is again `WrongResult`.
 
 | Other option | Why not |

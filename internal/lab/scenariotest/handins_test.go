@@ -288,3 +288,35 @@ func TestNoDoubtsAreMadeWhileAMembersQueueOfThemIsLong(t *testing.T) {
 		}
 	})
 }
+
+func TestAFalseListingThatIsSeenBehindACutIsProvenAfterIt(t *testing.T) {
+	play(t, sim.Setting{Rogue: a}, func(s *scene) {
+		disputes := 0
+		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+			if _, ok := f.(*frame.Dispute); ok {
+				disputes++
+				return nil
+			}
+			return f
+		})
+		s.Order("omit-key")
+		for range 12 {
+			s.expectListing(0, "k=old")
+		}
+		s.Order("honest")
+		if s.Wait(5 * second); disputes == 0 || s.Node(b).Docket().IsExposed(a) {
+			s.Fatalf("%d disputes were lost, or the lie is proven already", disputes)
+		}
+		s.Tamper(nil)
+		s.await("the lie is proven", 60*second, func() bool { return s.Node(b).Docket().IsExposed(a) })
+		s.expectTrusted(b, c)
+		s.Wait(20 * second)
+		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+			if _, ok := f.(*frame.Dispute); ok {
+				s.Error("a claim is still disputed")
+			}
+			return f
+		})
+		s.Wait(20 * second)
+	})
+}

@@ -1,0 +1,14 @@
+# Calls went on failing after three firms had returned
+
+> **Current.** Mended.
+
+**Found by** an independent, model-run test, with the script `three-firms-return`.
+
+**How it showed.** Eight servers carried 60% of what they could. Three firms died in turn, and returned together. From 25 to 40 s after that, 19 to 59% of the calls still failed.
+
+**Cause.** Late checks made more and dearer checks, which kept the servers busy and the checks late. And shards went home in turns, which full cores made slow.
+
+**Mend.** A check is repeated only on a sign of loss, from a small budget, or after 16 s. Witnesses answer doubts in a share of time of their own, and compare before they replay. Shards go home as soon as their server has caught up. [checks-under-load.md](../checks-under-load.md) has the figures, the cost and the trials that failed.
+
+**Tests.** `TestLateHandInsAreRepeatedSeldomButAll`, `TestADoubtWaitsForAJudgeThatIsOnlyBusy`, `TestAnOverdueAnswerStillEndsADoubt`, `TestATrueVouchIsComparedAndNotReplayed` and `TestDoubtsAreAnsweredThoughReplaysHaveUsedUpTheirShare`.
+`TestShardsGoHomeTogetherAndHoldUpNoWriteForLong` replaces `TestShardsGoHomeAFewAtATime`, which demanded the turns. It checks what those were for: no write may wait a second.
