@@ -154,6 +154,19 @@ func TestLatenessThatIsNoQueueRefusesNothing(t *testing.T) {
 	}
 }
 
+func TestALongWayTakesAStepInTheLoadAtOnce(t *testing.T) {
+	for _, millis := range []int{300, 450, 800} {
+		for _, timeout := range []time.Duration{time.Second, 5 * time.Second} {
+			c := newBoundedClient(100_000, time.Duration(millis)*time.Millisecond)
+			c.timeout = timeout
+			c.offer(5*time.Second, 100)
+			if got := c.offer(10*time.Second, 3000); got.failed() > 0 || got.slowest > c.delay+20*time.Millisecond {
+				t.Errorf("with answers after %v, and time-outs of %v: %+v", c.delay, timeout, got)
+			}
+		}
+	}
+}
+
 func TestStoppedShardsHoldUpNoOthers(t *testing.T) {
 	for _, stopped := range []int{1, 9, 10} {
 		c := newBoundedClient(100_000, 20*time.Millisecond)
