@@ -2,11 +2,16 @@ package main
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/keyfile"
+	"quayside.example/ledgerwatch/internal/recovery/salvage"
+	"quayside.example/ledgerwatch/reference"
+	"quayside.example/ledgerwatch/wire"
 )
 
 func TestNoOutputReplacesAFileOfAnotherKind(t *testing.T) {
@@ -39,4 +44,14 @@ func TestAnImportThatABookForbidsWritesNothing(t *testing.T) {
 	}
 	sh.write("lines", []byte(`{"key": "acct/a", "value": "0"}`))
 	sh.want(0, "import lines", "Wrote 1 records")
+}
+
+func TestASalvagedPaymentIsNotShownAsMadeUnlessARecordShowsIt(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 1)
+	for _, version := range []*reference.Version{nil, {}} {
+		lost := salvage.Lost{Request: reference.Request{Op: reference.Add, Client: c.Named("c1").ID}, Txn: wire.Hash{1}, IsConfirmed: true, Version: version}
+		if line := listSalvaged([]salvagedWrite{describeLost(c, salvage.Outcome{Lost: lost})}); strings.Contains(line, "MAY NOT") != (version == nil) {
+			t.Errorf("with the version %v it says %s", version, line)
+		}
+	}
 }

@@ -33,11 +33,13 @@ type salvagedWrite struct {
 	Writer      string          `json:"writer"`
 	Transaction string          `json:"transaction,omitempty"`
 	Confirmed   bool            `json:"confirmed"`
+	// Applied says that a record shows the write. A transaction's other writes may be of the branch that it did not take, or it may have been refused.
+	Applied bool `json:"applied"`
 }
 
 func describeLost(c *charter.Charter, o salvage.Outcome) salvagedWrite {
 	q := &o.Request
-	w := salvagedWrite{o.Verdict, o.Index, q.Op.String(), q.Key, o.Value, o.By, c.Called(q.Client), "", o.IsConfirmed}
+	w := salvagedWrite{o.Verdict, o.Index, q.Op.String(), q.Key, o.Value, o.By, c.Called(q.Client), "", o.IsConfirmed, o.Version != nil}
 	if o.IsInTxn() {
 		w.Transaction = o.Txn.String()
 	}
@@ -60,6 +62,9 @@ func listSalvaged(writes []salvagedWrite) string {
 		fmt.Fprintf(&b, " by %s", w.Writer)
 		if w.Transaction != "" {
 			fmt.Fprintf(&b, ", in transaction %.16s", w.Transaction)
+		}
+		if w.Transaction != "" && !w.Applied {
+			b.WriteString(", which MAY NOT HAVE APPLIED it")
 		}
 		if !w.Confirmed {
 			b.WriteString(", unconfirmed")
@@ -95,7 +100,8 @@ func salvageShowCommand() *cobra.Command {
 	cmd := cli.Reporting(&cobra.Command{
 		Use: "show --charter FILE SALVAGE_FILE", Short: "Check a salvage file, and list its writes", Args: cobra.ExactArgs(1),
 		Long: `A write is unconfirmed if the file has no receipt for it. It may still have been acknowledged.
-The list includes requests whose conditions failed. With --json it has whole keys and values, in base64.`,
+The list includes requests whose conditions failed, and both branches of each transaction, even of one that was refused.
+With --json it has whole keys and values, in base64.`,
 	})
 	var charterPath string
 	charterFlag(cmd, &charterPath)

@@ -139,6 +139,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Wrong answers (W)
 
+- [bug-salvage-lists-refused-payments.md](bug-salvage-lists-refused-payments.md): a salvage file's list did not tell a payment that was made from one that was only asked for.
 - [bug-large-read-txn-invalid-in-a-failover.md](bug-large-read-txn-invalid-in-a-failover.md): a sound read was called invalid beside a stand-in.
 - [bug-verify-blames-a-crashed-server.md](bug-verify-blames-a-crashed-server.md): a crash, a seat that came back and an abandoned successor each made an honest archive look cut or damaged.
 - [bug-torn-forgets-after-an-outage.md](bug-torn-forgets-after-an-outage.md): `torn` missed tears after a long outage or in a successor from snapshots, and `missing` listed sound credits.
