@@ -21,7 +21,7 @@ Each mend was taken out by a plant, and seeds were run from 1 until one broke a 
 | [ghost-consents-block-a-failover](bugs/bug-ghost-consents-block-a-failover.md) | 243 |
 | [longer-base-blocks-a-founding](bugs/bug-longer-base-blocks-a-founding.md) | None of 207, before the last change to the habits. It takes three steps in one order |
 
-With all mends in, 309 seeds kept every promise, and so did 95 with payments and readers. A seed takes about two seconds of one core. It has found no new bug so far.
+With all mends in, 1,302 seeds kept every promise, and so did 95 with payments and readers. A seed takes a second or two of one core. It has found no new bug so far.
 The habits were written and weighted by someone who knew these bugs, so the table overstates what it would find of others.
 
 ## Wrong turns
