@@ -26,31 +26,66 @@ type usage struct {
 	since            uint64 // the first entry that has counted
 }
 
-// replaced counts bytes that expire after some term. They count until the period after theirs has ended.
-type replaced struct{ period, latest, earlier uint64 }
+// replaced counts bytes that expire after some term, in two heaps.
+// From the sixth rules on, a heap counts until the horizon has passed the last revision that added to it, and so until it is off the disks.
+// Before, it counts until the period of the shard's clock after its own has ended, and a leap of that clock frees it.
+type replaced struct {
+	period, latest, earlier uint64
+	latestAt, earlierAt     uint64 // 0 before the sixth rules
+}
+
+// release frees what a horizon has passed. A heap of earlier rules is dated by the end of its period, or by the newest version if that is sooner.
+func (p *replaced) release(horizon, newest uint64, term time.Duration) {
+	if p.latestAt == 0 {
+		p.latestAt, p.earlierAt = min((p.period+1)*uint64(term), newest), min(p.period*uint64(term), newest)
+	}
+	if p.earlierAt <= horizon {
+		p.earlier = 0
+	}
+	if p.latestAt <= horizon {
+		p.latest = 0
+	}
+	if p.earlier == 0 {
+		p.earlier, p.earlierAt, p.latest = p.latest, p.latestAt, 0
+	}
+}
+
+func (p *replaced) add(bytes, revision uint64) {
+	p.latest, p.latestAt = p.latest+bytes, max(p.latestAt, revision)
+}
 
 func (p *replaced) age(now Time, term time.Duration) {
 	switch period := uint64(now) / uint64(term); period - p.period {
 	case 0:
 	case 1:
-		*p = replaced{period, 0, p.latest}
+		*p = replaced{period: period, earlier: p.latest}
 	default:
-		*p = replaced{period, 0, 0}
+		*p = replaced{period: period}
 	}
 }
 
-func (u *usage) numbers() []*uint64 {
-	return []*uint64{&u.lasting, &u.values.period, &u.values.latest, &u.values.earlier, &u.versions.period, &u.versions.latest, &u.versions.earlier, &u.since}
+func (u *usage) numbers(rules int) []*uint64 {
+	all := []*uint64{&u.lasting, &u.values.period, &u.values.latest, &u.values.earlier, &u.versions.period, &u.versions.latest, &u.versions.earlier, &u.since}
+	if rules < charter.SixthRules {
+		return all
+	}
+	return append(all, &u.values.latestAt, &u.values.earlierAt, &u.versions.latestAt, &u.versions.earlierAt)
 }
 
 func (m *Machine) usageOf(client charter.ID) *usage {
 	u, limits := &usage{key: kindUsage.numbered(uint64(m.terms.Member(client).Firm))}, m.terms.Limits()
 	r := wire.NewReader(m.state.get(u.key)) // an invented root could have any numbers, so none is malformed
-	for _, n := range u.numbers() {
+	for _, n := range u.numbers(m.terms.Rules()) {
 		*n = r.Uint()
 	}
-	u.values.age(m.header.clock, limits.ValuesTerm())
-	u.versions.age(m.header.clock, limits.History)
+	if m.terms.Rules() < charter.SixthRules {
+		u.values.age(m.header.clock, limits.ValuesTerm())
+		u.versions.age(m.header.clock, limits.History)
+		return u
+	}
+	expired, newest := parseExpiry(m.state.get(expiryKey), &m.header, m.began), m.header.newest.Revision
+	u.values.release(expired.Values, newest, limits.ValuesTerm())
+	u.versions.release(expired.Versions, newest, limits.History)
 	return u
 }
 
@@ -81,7 +116,7 @@ func (m *Machine) charge(client charter.ID, change func(*usage)) {
 	u.since = cmp.Or(u.since, m.header.point.Index)
 	change(u)
 	var item []byte
-	for _, n := range u.numbers() {
+	for _, n := range u.numbers(m.terms.Rules()) {
 		item = wire.AppendUint(item, *n)
 	}
 	m.state.set(u.key, item)
@@ -153,7 +188,8 @@ func (m *Machine) chargeRecord(key []byte, old, record *Record) {
 				return
 			}
 			u.lasting -= min(u.lasting, version+uint64(old.Size))
-			u.values.latest, u.versions.latest = u.values.latest+uint64(old.Size), u.versions.latest+version
+			u.values.add(uint64(old.Size), record.Revision)
+			u.versions.add(version, record.Revision)
 		})
 	}
 	m.charge(record.Writer, func(u *usage) { u.lasting += version + uint64(record.Size) })

@@ -36,7 +36,7 @@ func TestAFirmThatHasUsedItsQuotaAddsNothing(t *testing.T) {
 
 	b.expect(b.Step(own.Delete(key)), "ok")
 	b.expect(b.Step(own.Put(key, "v")), "denied")
-	b.Wait(2 * time.Hour)
+	b.live(2 * time.Hour)
 	b.expect(b.Step(own.Put(key, "v")), "ok")
 }
 
@@ -83,7 +83,7 @@ func TestAQuotaCountsOnlyWhatAFirmHasAddedAndKeeps(t *testing.T) {
 		b.expect(b.Step(own.Put(key, strings.Repeat("v", reference.MaxValue))), "ok")
 		setQuota(map[bool]string{true: "0", false: "1"}[isLifted])
 		if b.expect(b.Step(own.Delete(key)), "ok"); isLifted {
-			b.Wait(2 * time.Hour)
+			b.live(2 * time.Hour)
 			setQuota("1")
 		}
 		b.expect(b.Step(own.Put(key, "v")), "ok")

@@ -12,19 +12,27 @@ import (
 // revisionsLead is more than an entry's revisions can lie above its time.
 const revisionsLead = 100 * time.Millisecond
 
-// startAbove has a successor's time start above the revisions on every copy, of which its new councillors know nothing.
-// Those may be ahead of every wall clock. The start is a change of its own, so that the firms see it before they sign.
+// sleepsFor is the most by which the clock of an idle shard is behind the union's time.
+const sleepsFor = time.Minute
+
+// startAbove has a successor's time start above the revisions on every copy, and those that were given out after it,
+// of which its new councillors know nothing. Those may be ahead of every wall clock.
+// The start is a change of its own, so that the firms see it before they sign.
 func (p *Plan) startAbove(manifests []*Manifest, successor *charter.Charter) error {
 	if successor.AwaitsUpgrade() { // its switch to later rules will read the shards' clocks
 		return nil
 	}
 	start := successor.StartOfTime()
+	now, err := time.Parse(time.RFC3339, p.Amendment.Succession.Time)
+	if err != nil {
+		return err
+	}
 	for _, m := range manifests {
 		clock := m.clock()
 		if clock == 0 && p.Needed[m] != nil && p.Predecessor.AwaitsUpgrade() {
 			return fmt.Errorf("the copy of %.64q does not say how far its revisions have got: found the successor first, and then amend its rules", m.Server)
 		}
-		if highest := min(clock, reference.EndOfTime).Wall().Add(revisionsLead); clock != 0 && highest.After(start) {
+		if highest := m.reached(now); clock != 0 && highest.After(start) {
 			start, p.Ahead = highest, m
 		}
 	}
@@ -37,6 +45,16 @@ func (p *Plan) startAbove(manifests []*Manifest, successor *charter.Charter) err
 		return fmt.Errorf("the copy of %.64q says that its revisions have reached %s, so leave it out: %w", p.Ahead.Server, term, err)
 	}
 	return nil
+}
+
+// reached returns a time above every revision that the copy's union can have given by now, unless its time has jumped since the copy was made.
+// If that time was ahead of the copy's wall clock, it has stayed as far ahead.
+func (m *Manifest) reached(now time.Time) time.Time {
+	clock := min(m.clock(), reference.EndOfTime).Wall()
+	if isAhead := clock.Sub(m.Time) > time.Second; isAhead && !m.Time.IsZero() {
+		clock = clock.Add(max(0, now.Sub(m.Time)) + sleepsFor)
+	}
+	return clock.Add(revisionsLead)
 }
 
 // clock returns the highest of the copy's shards' clocks, or 0 if the manifest has none.
