@@ -139,6 +139,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Wrong answers (W)
 
+- [bug-successor-reuses-lost-revisions.md](bug-successor-reuses-lost-revisions.md): a successor did not add the time that had passed since its backups.
+- [bug-time-leap-frees-a-quota.md](bug-time-leap-frees-a-quota.md): a quota went by the shard's clock, and its values by age.
 - [bug-salvage-lists-refused-payments.md](bug-salvage-lists-refused-payments.md): a salvage file's list did not tell a payment that was made from one that was only asked for.
 - [bug-large-read-txn-invalid-in-a-failover.md](bug-large-read-txn-invalid-in-a-failover.md): a sound read was called invalid beside a stand-in.
 - [bug-verify-blames-a-crashed-server.md](bug-verify-blames-a-crashed-server.md): a crash, a seat that came back and an abandoned successor each made an honest archive look cut or damaged.
