@@ -328,6 +328,9 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Hangs and other broken promises (H)
 
+- [bug-payments-overload-collapses.md](bug-payments-overload-collapses.md): starved servers replaced each other, until almost no payment was made.
+- [bug-equal-stalls-move-seats.md](bug-equal-stalls-move-seats.md): chance made one of many equal servers seem slow.
+- [bug-crashed-server-stays-out-for-minutes.md](bug-crashed-server-stays-out-for-minutes.md): its wait doubled up to 512 s.
 - [bug-slow-council-syncs-stall-failover.md](bug-slow-council-syncs-stall-failover.md): with slow syncs at the councillors, a failover took 7.5 to 25 s.
 - [bug-leased-put-needs-a-stamp-key.md](bug-leased-put-needs-a-stamp-key.md): a put with a lease got a key that the access rules hid.
 - [bug-ended-leases-stop-all-expiry.md](bug-ended-leases-stop-all-expiry.md): a listing of the leases that took over 10 s was begun again for ever.

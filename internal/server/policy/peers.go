@@ -110,7 +110,7 @@ func (ps *Peers) Tick(now time.Duration) {
 	}
 	ps.stall = ps.ofTwoFirms(func(p *Peer) time.Duration { return p.stall })
 	ps.queue = ps.measureQueues(now)
-	ps.commonStalls = ps.common(func(p *Peer) time.Duration { return p.stalls.sum })
+	ps.compareStalls()
 	from := max(leastLag, timesUsual*ps.usual, ps.Timeout()-leastTimeout)
 	for _, p := range ps.all {
 		p.following.addUp(now, passed, from, lagLimit)

@@ -276,3 +276,15 @@ func TestOnlyAPeersFirstReturnRestartsAWait(t *testing.T) {
 		t.Errorf("after two, waits that began at 2, 4 and 6 s count from %v, %v and %v", p.WaitsFrom(2*s), p.WaitsFrom(4*s), p.WaitsFrom(6*s))
 	}
 }
+
+func TestAServerThatHasOftenCrashedIsTriedAgainWithinAMinute(t *testing.T) {
+	var m policy.Mark
+	m.Strike(0, 7, true)
+	m.ForSlowness(0, 1000)
+	for crash := range 12 {
+		now := 3*time.Minute + time.Duration(crash)*time.Minute
+		if m.Strike(now, 7, true); m.Epoch(now+32*time.Second) != 0 {
+			t.Fatalf("the mark of crash %d lasts over 32 s", crash+1)
+		}
+	}
+}

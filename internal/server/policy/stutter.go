@@ -9,6 +9,9 @@ import (
 // a ping that comes late, or its own word that a sync was slow or that its process has stood still. Stalls add up, and drain away with time.
 // So one or two cost nothing, and a third soon after costs the server its seats. All this is seen as well while it has none, so it stays out until it is well.
 //
+// Where all are slow, as in an overload, chance gives some server three such stalls all the time. To replace it gains nothing, and the work makes
+// the others later. So it must also have been far later than is common, on average over a time in which chance evens out (journal/slow-machines.md).
+//
 // Attack: a rogue lies about its own stalls. Defence: it is then replaced, or is judged by its pings and its lag. It takes two firms to excuse anybody else.
 
 // stalls is what a server knows of one peer's.
@@ -17,10 +20,26 @@ type stalls struct {
 	admitted time.Duration // the longest recent stall by its own word
 	sum      time.Duration // [stallCounts] for each, less the time since
 	quietTo  time.Duration // until then its word is taken to be of a stall that has been counted
+	mean     time.Duration // of the greater of late and admitted, over about [meanLasts]
+	isWorse  bool          // its mean is far above what is common
 }
 
 func (s *stalls) fade(passed time.Duration) {
 	s.late, s.admitted, s.sum = faded(s.late, passed, lateLasts), faded(s.admitted, passed, lateLasts), max(s.sum-passed, 0)
+	level := max(s.late, s.admitted)
+	if timesLate*level <= leastLate { // so the jitter of a calm union delays no verdict
+		level = 0
+	}
+	s.mean = level + faded(s.mean-level, passed, meanLasts)
+}
+
+// compareStalls finds what is common, and which servers are worse. Half does for one that stutters already, as in [Peer.standsOut].
+func (ps *Peers) compareStalls() {
+	ps.commonStalls = ps.common(func(p *Peer) time.Duration { return p.stalls.sum })
+	bar := timesLate * ps.reachedBy(max(ps.overAThird(), leastAlike), func(p *Peer) time.Duration { return p.stalls.mean })
+	for _, p := range ps.all {
+		p.stalls.isWorse = p.stalls.mean >= bar || p.Stutters() && p.stalls.mean >= bar/2
+	}
 }
 
 func (s *stalls) count(now time.Duration) {
@@ -63,21 +82,32 @@ func (p *Peer) standsOut(delay time.Duration, of func(*Peer) time.Duration) bool
 
 // common returns what over a third of the servers have reached, among them those of two firms. So a few slow machines do not pass for an overload.
 func (ps *Peers) common(of func(*Peer) time.Duration) time.Duration {
+	return ps.reachedBy(ps.overAThird(), of)
+}
+
+func (ps *Peers) overAThird() int { return len(ps.all)/3 + 1 }
+
+// reachedBy returns what so many servers have reached, among them those of two firms.
+func (ps *Peers) reachedBy(servers int, of func(*Peer) time.Duration) time.Duration {
 	all := make([]time.Duration, 0, 32)
 	for _, p := range ps.all {
 		if d := of(p); d > 0 {
 			all = append(all, d)
 		}
 	}
-	if len(all) <= len(ps.all)/3 {
+	if len(all) < servers {
 		return 0
 	}
 	slices.Sort(all)
-	return min(all[len(all)-1-len(ps.all)/3], ps.ofTwoFirms(of))
+	return min(all[len(all)-servers], ps.ofTwoFirms(of))
 }
 
-// Stutters reports whether it has lately had over two stalls more than is common.
-func (p *Peer) Stutters() bool { return p.stalls.sum-p.peers.commonStalls > 2*stallCounts }
+// Stutters reports whether it has lately had over two stalls more than is common, and has been far later on average.
+func (p *Peer) Stutters() bool { return p.isAhead(2 * stallCounts) }
 
 // BeginsToStutter reports whether it has had over one more.
-func (p *Peer) BeginsToStutter() bool { return p.stalls.sum-p.peers.commonStalls > stallCounts }
+func (p *Peer) BeginsToStutter() bool { return p.isAhead(stallCounts) }
+
+func (p *Peer) isAhead(by time.Duration) bool {
+	return p.stalls.isWorse && p.stalls.sum-p.peers.commonStalls > by
+}

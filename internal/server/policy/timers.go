@@ -44,6 +44,9 @@ const (
 
 	// A delay is a stall from leastLate on, or from timesLate what a third of the servers have each been late, if that is more. That fades over about lateLasts.
 	leastLate, timesLate, lateLasts = 75 * time.Millisecond, 3, 1500 * time.Millisecond
+	// Stalls are a ground only against a server that has been timesLate as late as is common, on average over about meanLasts.
+	// It takes leastAlike servers to make that common. With two, one that has just recovered would excuse the next in a small union.
+	meanLasts, leastAlike = 15 * time.Second, 3
 	// A stall takes stallCounts to drain away, and all together mostStalls (journal/slow-machines.md).
 	stallCounts, mostStalls = 4 * time.Second, 13 * time.Second
 	// A delay is no stall unless stallsInChange of them take as long as a change of epoch. That is an average of
@@ -57,9 +60,10 @@ const (
 	pause = 250 * time.Millisecond
 
 	// A mark lasts firstMark, doubled for each earlier one up to mostStrikes. One of those is forgiven in each quiet strikeLasts.
+	// The longest is 32 s, since a server that returns is promised its seats within 60 s.
 	firstMark   = 4 * time.Second
-	mostStrikes = 8
+	mostStrikes = 4
 	strikeLasts = 10 * time.Minute
-	// One for slowness is doubled from the start, once each time that the union has doubled beyond serversEachMark.
-	serversEachMark = 16
+	// One for slowness is doubled from the start, once each time that the union has doubled beyond serversEachMark, up to mostSlowStrikes.
+	serversEachMark, mostSlowStrikes = 16, 8
 )
