@@ -65,6 +65,7 @@ func TestLongTheClearingDaySettlesEachTradeOnce(t *testing.T) {
 		(cut=$((cut + 3600000000000)); settle failed.receipt f2 f3) || echo "the first try has failed"
 		`+monday+`
 		settle again.receipt f2 f3
+		trade 6 f2 f3 12.50
 		cut=$(by f1 snapshot); settle tuesday.receipt f2
 		by f1 put day/matched/5 'f2 f3 x[$(echo>injected)]'
 		cut=$(by f1 snapshot); settle wednesday.receipt f2

@@ -103,14 +103,15 @@ func (r *rpc) transactInSteps(q *pb.TxnRequest, reply func(*pb.TxnResponse) prot
 	return r.inSteps(func(ctx context.Context) (proto.Message, error) {
 		room := r.Account().Claim()
 		defer room.Release()
-		if err := r.prepareListings(ctx, &room, q); err != nil {
-			return nil, err
-		}
-		p, err := r.commitInTurn(ctx, q)
+		var p *plan
+		err := lease.Retry(ctx, func() (bool, error) {
+			p = &plan{rpc: r, room: &room}
+			return p.attempt(ctx, q)
+		})
 		if err != nil {
 			return nil, err
 		}
-		response, err := p.respond(ctx, &room)
+		response, err := p.respond(ctx)
 		switch {
 		case err == nil:
 			return reply(response), nil
@@ -121,46 +122,10 @@ func (r *rpc) transactInSteps(q *pb.TxnRequest, reply func(*pb.TxnResponse) prot
 	})
 }
 
-// prepareListings makes sure of what it can, before a Txn that writes may commit. If its ranges could not be read afterwards,
-// its caller would hear of a failure, and never release the lock that it had taken.
-func (r *rpc) prepareListings(ctx context.Context, room *share.Claim, q *pb.TxnRequest) error {
-	gets := slices.DeleteFunc(slices.Concat(q.Success, q.Failure), func(op *pb.RequestOp) bool { return !isListed(op.GetRequestRange()) })
-	if r.OnlyReads || len(gets) == 0 {
-		return nil
-	}
-	for i := 0; i < len(gets) && !r.lookout.allServe(); i++ {
-		get := gets[i].GetRequestRange()
-		if _, problem := r.gather(&pb.RangeRequest{Key: get.Key, RangeEnd: get.RangeEnd, KeysOnly: true, Limit: 1}); problem != nil && problem.Outcome == Refused && !errors.Is(problem, front.ErrCrowded) {
-			return problem
-		}
-	}
-	if lease.Retry(ctx, func() (bool, error) { return r.Gone() || room.Resize(4*listingBytes), nil }) != nil {
-		return front.ErrCrowded
-	}
-	room.Trim(listingBytes) // the rest is left for the caller's other calls, which cannot wait
-	return nil
-}
-
-// commitInTurn makes attempts until one is committed. A Txn that puts with a lease first waits for that lease's turn.
-func (r *rpc) commitInTurn(ctx context.Context, q *pb.TxnRequest) (p *plan, err error) {
-	requests := slices.Concat(q.Success, q.Failure)
-	if i := slices.IndexFunc(requests, func(op *pb.RequestOp) bool { return op.GetRequestPut().GetLease() != 0 }); i >= 0 {
-		done, err := r.leaseTurns.Await(ctx, requests[i].GetRequestPut().Lease)
-		if err != nil {
-			return nil, err
-		}
-		defer done()
-	}
-	err = lease.Retry(ctx, func() (bool, error) {
-		p = &plan{rpc: r}
-		return p.attempt(ctx, q)
-	})
-	return p, err
-}
-
 // A plan is one attempt at such a Txn.
 type plan struct {
 	*rpc
+	room      *share.Claim // for the listings that follow the commit
 	succeeded bool
 	branch    []*pb.RequestOp
 	txn       client.Txn
@@ -172,14 +137,25 @@ type plan struct {
 	effects  []client.Effect
 }
 
-// attempt reports whether the branch that it picked has been committed.
+// attempt reports whether the branch that it picked has been committed. It waits for room and for a lease's turn only once it
+// knows that this branch needs them, so a Txn that writes nothing, or whose shard is stopped, takes neither from others.
 func (p *plan) attempt(ctx context.Context, q *pb.TxnRequest) (isDone bool, err error) {
 	if p.succeeded, err = p.judge(ctx, q.Compare); err != nil {
 		return false, err
 	}
 	p.branch = branchOf(q, p.succeeded)
+	if i := slices.IndexFunc(p.branch, func(op *pb.RequestOp) bool { return op.GetRequestPut().GetLease() != 0 }); i >= 0 {
+		endTurn, err := p.leaseTurns.Await(ctx, p.branch[i].GetRequestPut().Lease)
+		if err != nil {
+			return false, err
+		}
+		defer endTurn()
+	}
 	judged := p.txn
 	if err := p.draft(ctx, judged); err != nil {
+		return false, err
+	}
+	if err := p.prepareListings(ctx); err != nil {
 		return false, err
 	}
 	spans := deletedSpans(p.branch)
@@ -192,6 +168,28 @@ func (p *plan) attempt(ctx context.Context, q *pb.TxnRequest) (isDone bool, err 
 		return false, nil
 	}
 	return isDone, err
+}
+
+// prepareListings makes sure of what it can, before a branch that writes may commit. If its ranges could not be read afterwards,
+// its caller would hear of a failure, and never release the lock that it had taken.
+func (p *plan) prepareListings(ctx context.Context) error {
+	gets := slices.DeleteFunc(slices.Clone(p.branch), func(op *pb.RequestOp) bool { return !isListed(op.GetRequestRange()) })
+	if len(gets) == 0 || !writesIn(p.branch, reference.Span{To: reference.EndOfKeys}) {
+		return nil
+	}
+	p.room.Release() // that of an earlier attempt
+	for i := 0; i < len(gets) && !p.lookout.allServe(); i++ {
+		get := gets[i].GetRequestRange()
+		_, problem := p.gather(&pb.RangeRequest{Key: get.Key, RangeEnd: get.RangeEnd, KeysOnly: true, Limit: 1})
+		if problem != nil && problem.Outcome == Refused && !errors.Is(problem, front.ErrCrowded) {
+			return problem
+		}
+	}
+	if lease.Retry(ctx, func() (bool, error) { return p.Gone() || p.room.Resize(4*listingBytes), nil }) != nil {
+		return front.ErrCrowded
+	}
+	p.room.Trim(listingBytes) // the rest is left for the caller's other calls, which cannot wait
+	return nil
 }
 
 // commitBehindFence drafts the transaction again, and commits it, while no key can be created in some spans.
@@ -405,7 +403,7 @@ func (p *plan) addDelete(q *pb.DeleteRangeRequest) error {
 }
 
 // respond answers the requests of a branch that has been committed.
-func (p *plan) respond(ctx context.Context, room *share.Claim) (*pb.TxnResponse, error) {
+func (p *plan) respond(ctx context.Context) (*pb.TxnResponse, error) {
 	response := &pb.TxnResponse{Succeeded: p.succeeded, Responses: make([]*pb.ResponseOp, len(p.branch))}
 	for i, op := range p.branch {
 		effects := p.effects[p.starts[i]:p.starts[i+1]]
@@ -415,7 +413,7 @@ func (p *plan) respond(ctx context.Context, room *share.Claim) (*pb.TxnResponse,
 			countDeleted(deleted, p.txn.Then[p.starts[i]:p.starts[i+1]], effects)
 			response.Responses[i] = &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: deleted}}
 		case isListed(op.GetRequestRange()):
-			got, err := p.listAtCommit(ctx, room, i)
+			got, err := p.listAtCommit(ctx, i)
 			if err != nil {
 				return nil, err
 			}
@@ -435,7 +433,7 @@ func (p *plan) respond(ctx context.Context, room *share.Claim) (*pb.TxnResponse,
 }
 
 // listAtCommit reads a range as a request of the branch would have found it. No other write has the commit's revision.
-func (p *plan) listAtCommit(ctx context.Context, room *share.Claim, number int) (*pb.RangeResponse, error) {
+func (p *plan) listAtCommit(ctx context.Context, number int) (*pb.RangeResponse, error) {
 	if got := p.past[number]; got != nil {
 		return got, nil
 	}
@@ -446,7 +444,7 @@ func (p *plan) listAtCommit(ctx context.Context, room *share.Claim, number int) 
 	var got *pb.RangeResponse
 	var problem *Problem
 	_ = lease.Retry(ctx, func() (isDone bool, _ error) { // after a write, a refusal is waited out. The last one says why that was in vain
-		got, problem = p.gatherIn(room, q)
+		got, problem = p.gatherIn(p.room, q)
 		return problem == nil || problem.Outcome != Refused || !p.txn.Writes() || p.Gone(), nil
 	})
 	if problem != nil {

@@ -28,7 +28,8 @@ type count struct {
 	stamp        uint64 // of the last renewal that is known
 	isStamped    bool
 	term, endsAt time.Duration
-	hasFailed    bool // to end, at some try
+	askAt        time.Duration // when its stamp may next be asked for, by the timer
+	hasFailed    bool          // to end, at some try
 	isEnding     bool
 }
 

@@ -169,7 +169,7 @@ func (b *Book) tryRenewal(w Writer, l Lease) (Lease, error) {
 		l.Term, l.written, l.isStamped = termIn(got.Value), got.Revision, isStamped(got.Value)
 	}
 	if l.isStamped {
-		stamped, err := w.Write(b.aboutStamp(l.ID, reference.RenewSuffix, l.written))
+		stamped, err := w.Write(session.Urgent(b.aboutStamp(l.ID, reference.RenewSuffix, l.written)))
 		if err != nil {
 			return unknown, err
 		}
@@ -209,7 +209,7 @@ func (b *Book) Find(ctx context.Context, id ID) (l Lease, left int64, err error)
 	}
 	l = Lease{ID: id, Term: termIn(got.Value), Revision: got.Index}
 	if isStamped(got.Value) && b.client.Isolation() == client.InTouch {
-		_ = b.seal(ctx, id, got.Revision, noStamp) // only to hear of renewals at other gateways. Without that it seems to have less left
+		b.hearOfRenewals(ctx, id, got.Revision)
 	}
 	return l, b.secondsLeft(id, got.Revision, l.Term), nil
 }

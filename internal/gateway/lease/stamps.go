@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"strconv"
+	"time"
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/session"
@@ -30,7 +31,7 @@ func (b *Book) termValue(seconds int64) (value []byte) {
 
 // aboutStamp returns a request about a lease's stamp. If the shard heeds it, the result is Repeated, and its Index is the stamp.
 func (b *Book) aboutStamp(id ID, suffix string, expect uint64) client.Op {
-	return session.Urgent(client.Op{Kind: client.Delete, Key: append(keyOf(b.terms, id), suffix...), If: true, Expect: expect, IdempotencyKey: rand.Text()})
+	return client.Op{Kind: client.Delete, Key: append(keyOf(b.terms, id), suffix...), If: true, Expect: expect, IdempotencyKey: rand.Text()}
 }
 
 // noStamp is one that no lease has.
@@ -43,7 +44,7 @@ var (
 
 // seal keeps a lease from being stamped again, if it has some stamp. Otherwise it counts the lease from the one that it has.
 func (b *Book) seal(ctx context.Context, id ID, revision, stamp uint64) error {
-	found, err := b.client.Do(ctx, b.aboutStamp(id, reference.SealSuffix, stamp))
+	found, err := b.client.Do(ctx, session.Urgent(b.aboutStamp(id, reference.SealSuffix, stamp)))
 	switch {
 	case err != nil:
 		return err
@@ -54,6 +55,23 @@ func (b *Book) seal(ctx context.Context, id ID, revision, stamp uint64) error {
 	}
 	b.noteStamp(id, revision, found.Index)
 	return errRenewed
+}
+
+// hearOfRenewals asks for a lease's stamp, since those at other gateways show nowhere else. Without that it seems to have less left.
+// It takes a write, so it is done at most once a second for each lease, and is shed like any other call.
+func (b *Book) hearOfRenewals(ctx context.Context, id ID, revision uint64) {
+	isDue := false
+	b.changeCount(func(c *countdown) {
+		if l := c.leases[id]; l != nil && b.timer() >= l.askAt {
+			isDue, l.askAt = true, b.timer()+time.Second
+		}
+	})
+	if !isDue {
+		return
+	}
+	if found, err := b.client.Do(ctx, b.aboutStamp(id, reference.SealSuffix, noStamp)); err == nil && found.Repeated {
+		b.noteStamp(id, revision, found.Index)
+	}
 }
 
 func (b *Book) noteStamp(id ID, revision, stamp uint64) {

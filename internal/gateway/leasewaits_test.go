@@ -1,0 +1,88 @@
+package gateway_test
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// loseCalls has the servers miss each frame with a call that isLost picks.
+func (u union) loseCalls(isLost func(*reference.Request) bool) {
+	u.Lose(func(_ string, f frame.Frame) (lost bool) {
+		requests, _ := f.(*frame.Requests)
+		for i := 0; requests != nil && i < len(requests.Calls); i++ {
+			lost = isLost(&requests.Calls[i].Request) || lost
+		}
+		return lost
+	})
+}
+
+// The servers answer no comparison until they have been asked for all, so the Txns must all be under way at once.
+func TestATxnTakesNoTurnOrRoomUntilItKnowsThatItWrites(t *testing.T) {
+	t.Parallel()
+	const jobs = 20
+	u, g := serving(t, 1)
+	ctx, c := t.Context(), dial(t, g, nil)
+	id := must(c.Grant(ctx, anHour)).ID
+	for i := range jobs {
+		must(c.Put(ctx, fmt.Sprint("job/", i), "taken"))
+	}
+	var asked sync.Map
+	var count, held atomic.Int64
+	free := g.Usage().FreeBytes
+	u.loseCalls(func(q *reference.Request) bool {
+		if !bytes.HasPrefix(q.Key, []byte("job/")) {
+			return false
+		}
+		if _, isKnown := asked.LoadOrStore(string(q.Key), true); !isKnown && count.Add(1) == jobs {
+			held.Store(free - g.Usage().FreeBytes)
+		}
+		return count.Load() < jobs
+	})
+	var callers sync.WaitGroup
+	for i := range jobs {
+		callers.Go(func() {
+			key := fmt.Sprint("job/", i)
+			claim := c.Txn(ctx).If(etcd.Compare(etcd.CreateRevision(key), "=", 0))
+			reply, err := claim.Then(etcd.OpPut(key, "", etcd.WithLease(id)), etcd.OpGet("job/", etcd.WithFirstCreate()...)).Else(etcd.OpGet(key)).Commit()
+			if err != nil || reply.Succeeded {
+				t.Errorf("the claim of %s gives %v, %v", key, reply, err)
+			}
+		})
+	}
+	if callers.Wait(); held.Load() > jobs<<20 {
+		t.Errorf("%d Txns that waited for their comparisons held %d MiB", jobs, held.Load()>>20)
+	}
+}
+
+func TestAskingForTheTimeToLiveTakesAWriteASecondAtMost(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	ctx, c := t.Context(), dial(t, g, nil)
+	id := must(c.Grant(ctx, anHour)).ID
+	var seen sync.Map
+	var writes atomic.Int64
+	u.loseCalls(func(q *reference.Request) bool {
+		if bytes.HasSuffix(q.Key, []byte(reference.SealSuffix)) {
+			if _, isKnown := seen.LoadOrStore(q.Idempotency, true); !isKnown {
+				writes.Add(1)
+			}
+		}
+		return false
+	})
+	began := time.Now()
+	for range 200 {
+		must(c.TimeToLive(ctx, id))
+	}
+	if most := 1 + int64(time.Since(began)/time.Second); writes.Load() > most {
+		t.Errorf("that took %d writes, where %d would do", writes.Load(), most)
+	}
+}
