@@ -50,14 +50,13 @@ func (c *Client) StartTransfers(transfers []Transfer, timeout time.Duration, don
 	}
 	deadline := time.Now().Add(min(timeout, session.MaxTimeout))
 	batching.Door{
-		Charter: c.Charter(),
+		Charter: c.Charter,
+		Now:     time.Now,
 		Probe: func(key []byte, done func(error)) {
 			timeout := time.Until(deadline) / 2
 			c.hand(started{txn: func() { c.session.Reach(key, timeout, done) }, done: func(_ *Result, err error) { done(err) }}, timeout)
 		},
 		Transact: func(txn Txn, done func(*TxnResult, error)) { c.StartTxn(txn, time.Until(deadline), done) },
-		Get: func(key []byte, done func(*Result, error)) {
-			c.Start(Op{Kind: Get, Key: key}, time.Until(deadline), done)
-		},
+		Get:      func(get Op, done func(*Result, error)) { c.Start(get, time.Until(deadline), done) },
 	}.Start(transfers, func(outcomes []TransferOutcome) { done(outcomes, nil) })
 }

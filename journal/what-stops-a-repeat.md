@@ -3,7 +3,7 @@
 > **Current.**
 
 An independent, model-run test found five ways to pay twice, and four to hear "not paid" of a payment that was or would be made. Each feature had its own idea of what names a request.
-There are now three rules. Only the first needs new rules of the state machine, version 6. The protocol and the disk format stay.
+There are now three rules. The first, and a detail of the third, need new rules of the state machine, version 6. The protocol and the disk format stay.
 
 ## What stops a repeat lies on every shard that the payment changes
 
@@ -15,7 +15,7 @@ A payment's record lay on one shard. A restore that lost it let the repeat pay a
 |The client searches the payer's history|A version names the transaction's shards, and not its record|
 |A shard with a mark makes the comparison fail|The repeat would take `else`, and find no record there. A batch would send it again for ever|
 |A shard with a mark votes against at once|A record that has survived would no longer give `else`|
-|**A shard with a mark refuses the first branch**|Chosen. It is one more fault, `Lost`, and the votes work as before|
+|**A shard with a mark refuses the branch that puts the record**|Chosen. It is one more fault, `Lost`, and the votes work as before|
 
 A mark cannot tell a lost record from one that was deleted on purpose. So it counts only if the record's shard has ever been recovered. The client then reads the head of the record's history, and sends the transaction again with a *waiver*:
 a comparison that always holds, and carries that revision. A flag would not do for a transaction with several records. Consents cover their transaction with or without waivers.
@@ -47,7 +47,7 @@ A transaction with consents is never rewritten. See [the dropped consents](bugs/
 
 ## "Not paid" is said only when it is known and final
 
-A denial of a transaction with a record stands only once the record is seen to be absent. See [the denied repeat](bugs/bug-paid-batch-repeat-is-denied.md).
+A denial of a transaction with a record stands only once the record is seen to be absent. See [the denied repeat](bugs/bug-paid-batch-repeat-is-denied.md). After a recovery [even that is not enough](bugs/bug-lost-record-repeat-is-denied.md).
 Behind a proxy, a batch says `short` or `denied` only once no other copy of the call can pay:
 
 |Option|Result|
@@ -60,5 +60,5 @@ Behind a proxy, a batch says `short` or `denied` only once no other copy of the 
 It costs a call behind nginx one more round trip to one shard for each payer, and another if any payment is short or denied. So it does a call with an idempotency key. Other calls pay nothing.
 While one of a payer's payments is refused or in doubt, such a call says `unknown` for its short ones too.
 
-**Still open.** A 403 leaves no idempotency record. So a late copy of a transaction that nginx has repeated can apply if an amendment grants the missing right meanwhile. The same goes for a batch whose firm may put none of a payer's records.
+**Still open.** A 403 leaves no idempotency record. So a late copy of a transaction that nginx has repeated can apply if an amendment grants the missing right meanwhile. Under rules 5 the same goes for [a batch whose firm has no right to a payer's first record](bugs/bug-named-batch-pays-after-a-grant.md).
 A gateway's own policy denies a repeat with no look at it if the caller may not read its record, and through etcd's API always.

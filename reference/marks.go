@@ -8,20 +8,26 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A payment's record is a key that its transaction demands to be absent, and then puts. That stops a repeat, unless a restore loses the record.
+// A payment's record is a key that its transaction puts only if it is absent. That stops a repeat, unless a restore loses the record.
 // So from the sixth rules on, each other shard that the payment changes keeps a mark of the record, for as long as a memo.
 // A shard's part of a payment and what stops its repeat are then lost only together.
 //
-// A mark counts only once the record's shard has been recovered, and it refuses only the first branch. So a record that has survived answers as ever.
+// A mark counts only once the record's shard has been recovered, and it refuses only the branch that puts the record. So a record that has survived answers as ever.
 // A mark cannot tell a record that was lost from one that was deleted on purpose. The client can, and says so by a [Waiver].
 // That needs no proof: a sender who wants to pay twice can as well name another record.
 
-// Records returns the numbers of the actions that put the transaction's records.
+// Records returns the numbers of the actions that put the transaction's records. All are in one branch, and once that has happened a repeat takes the other.
+// So a record in the first branch is a key that some comparison demands to be absent. The second has records if all comparisons demand keys that it puts to exist.
 func (t *Txn) Records() (puts []int) {
+	isPutInElse := func(c *Comparison) bool {
+		return slices.ContainsFunc(t.Actions, func(a Action) bool { return a.Op == Put && a.Else && bytes.Equal(a.Key, c.Key) })
+	}
+	guards := t.If[len(t.waivers()):]
+	inElse := !slices.ContainsFunc(guards, func(c Comparison) bool { return !c.demandsPresence() || !isPutInElse(&c) })
 	for i := range t.Actions {
 		a := &t.Actions[i]
-		guards := func(c Comparison) bool { return c.demandsAbsence() && bytes.Equal(c.Key, a.Key) }
-		if a.Op == Put && !a.Else && slices.ContainsFunc(t.If, guards) && !charter.IsLeaseKey(a.Key) {
+		isGuard := func(c Comparison) bool { return (inElse || c.demandsAbsence()) && bytes.Equal(c.Key, a.Key) }
+		if a.Op == Put && a.Else == inElse && slices.ContainsFunc(guards, isGuard) && !charter.IsLeaseKey(a.Key) {
 			puts = append(puts, i)
 		}
 	}
@@ -32,17 +38,21 @@ func (c *Comparison) demandsAbsence() bool {
 	return c.Field <= FieldVersion && (c.Relation == Equal && c.Number == 0 || c.Relation == Less && c.Number == 1)
 }
 
-// Waiver returns a comparison that holds of an absent record. It says that the record's history reaches a revision,
-// so that no payment until then has lost it. Waivers come before all other comparisons.
-func Waiver(record []byte, revision uint64) Comparison {
-	return Comparison{Key: record, Field: FieldCreated, Relation: NotEqual, Number: revision}
+func (c *Comparison) demandsPresence() bool {
+	return c.Field <= FieldVersion && (c.Relation == NotEqual || c.Relation == Greater) && c.Number == 0
 }
 
-// waivers returns the leading comparisons that are waivers. Each follows from a later one, so none changes the branch.
+// Waiver returns a comparison that always holds. It says that a record's history reaches a revision,
+// so that no payment until then has lost it. Waivers come before all other comparisons.
+func Waiver(record []byte, revision uint64) Comparison {
+	return Comparison{Key: record, Field: FieldCreated, Relation: Less, Number: EndOfTime + revision}
+}
+
+// waivers returns the leading comparisons that are waivers. Each names a key that a later one does, so none changes the locks or the branch.
 func (t *Txn) waivers() []Comparison {
 	for i, w := range t.If {
-		implies := func(c Comparison) bool { return c.demandsAbsence() && bytes.Equal(c.Key, w.Key) }
-		if w.Field != FieldCreated || w.Relation != NotEqual || w.Number == 0 || !slices.ContainsFunc(t.If[i:], implies) {
+		hasItsKey := func(c Comparison) bool { return bytes.Equal(c.Key, w.Key) }
+		if w.Field != FieldCreated || w.Relation != Less || w.Number/EndOfTime != 1 || !slices.ContainsFunc(t.If[i+1:], hasItsKey) {
 			return t.If[:i]
 		}
 	}
@@ -59,20 +69,20 @@ func (m *Machine) keepsMarks() bool { return m.terms.Rules() >= charter.SixthRul
 // markedAt returns the revision of the payment that has left a mark, or 0.
 func (m *Machine) markedAt(key wire.Hash) uint64 { return wire.NewReader(m.state.get(key)).Uint() }
 
-// refuseLostRecords notes a refusal of the first branch, if this shard has its part of an earlier payment with one of the records.
+// refuseLostRecords notes a refusal of the branch that puts the records, if this shard has its part of an earlier payment with one of the records.
 func (m *Machine) refuseLostRecords(t *turn) {
-	if !m.keepsMarks() || t.Else || len(t.shards) == 1 {
+	if !m.keepsMarks() || len(t.shards) == 1 {
 		return
 	}
 	for _, put := range t.Txn.Records() {
-		record := t.Txn.Actions[put].Key
-		if t.stakeOf(record) != nil || m.terms.NewestRecovery(t.Txn.shardOf(m.terms, record)) == nil {
+		record, inElse := t.Txn.Actions[put].Key, t.Txn.Actions[put].Else
+		if t.Else && !inElse || t.stakeOf(record) != nil || m.terms.NewestRecovery(t.Txn.shardOf(m.terms, record)) == nil {
 			continue
 		}
 		paidAt := m.markedAt(markKey(record))
-		waives := func(w Comparison) bool { return w.Number >= paidAt && bytes.Equal(w.Key, record) }
+		waives := func(w Comparison) bool { return w.Number-EndOfTime >= paidAt && bytes.Equal(w.Key, record) }
 		if paidAt != 0 && !slices.ContainsFunc(t.Txn.waivers(), waives) {
-			t.Refusals[0].merge(Refusal{Fault: Lost, Action: put})
+			t.Refusals[branch(inElse)].merge(Refusal{Fault: Lost, Action: put})
 			return
 		}
 	}
@@ -80,7 +90,7 @@ func (m *Machine) refuseLostRecords(t *turn) {
 
 // leaveMarks follows a commit.
 func (m *Machine) leaveMarks(t *turn) {
-	if !m.keepsMarks() || t.Else || len(t.shards) == 1 || t.Refusal().Fault != NoFault {
+	if !m.keepsMarks() || len(t.shards) == 1 || t.Refusal().Fault != NoFault {
 		return
 	}
 	for _, put := range t.recordsToMark() {
@@ -96,6 +106,9 @@ func (m *Machine) leaveMarks(t *turn) {
 // directly before it, or else to all. So a batch leaves on a payee's shard only the marks of that payee's payments.
 func (t *turn) recordsToMark() (puts []int) {
 	records := t.Txn.Records()
+	if len(records) == 0 || t.Txn.Actions[records[0]].Else != t.Else {
+		return nil
+	}
 	var run []int
 	for i := range t.Txn.Actions {
 		a := &t.Txn.Actions[i]
@@ -103,7 +116,7 @@ func (t *turn) recordsToMark() (puts []int) {
 			run = append(run, i)
 			continue
 		}
-		if a.Op != Get && !a.Else && t.stakeOf(a.Key) != nil && !charter.IsLeaseKey(a.Key) {
+		if a.Op != Get && a.Else == t.Else && t.stakeOf(a.Key) != nil && !charter.IsLeaseKey(a.Key) {
 			if len(run) == 0 {
 				return records
 			}

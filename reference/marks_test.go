@@ -52,6 +52,54 @@ func TestAnyShardThatHasKeptItsPartStopsARepeat(t *testing.T) {
 	}
 }
 
+// inElse returns the same payment, made by the second branch.
+func (b bank) inElse(record string, amount int64, waivers ...reference.Comparison) *reference.Txn {
+	actions := append(b.payment(amount, 0).Actions, b.Put(record, "paid"))
+	for i := range actions {
+		actions[i].Else = true
+	}
+	exists := reference.Comparison{Key: []byte(record), Field: reference.FieldCreated, Relation: reference.Greater}
+	return b.Sign("c1", reference.Txn{If: append(waivers, exists), Actions: actions})
+}
+
+func TestARecordGuardsAPaymentInTheSecondBranchToo(t *testing.T) {
+	b := newestBank(t)
+	b.losing(func() { b.Commit(b.inElse(payRecord, 10)) }, 2)
+	b.expect(b.Commit(b.inElse(payRecord, 10)), "aborted denied")
+	b.expect(b.Commit(b.recorded(payRecord, 10)), "aborted denied")
+	b.expectData(payer, "90")
+
+	kept := on(2, "pay/18")
+	paidAt := b.Commit(b.inElse(kept, 10)).Vote.Revision
+	for _, repeat := range []*reference.Txn{b.inElse(kept, 10), b.inElse(kept, 10, reference.Waiver([]byte(kept), paidAt))} {
+		if again := b.Commit(repeat); again.Vote.State != reference.Committed || again.Vote.Else {
+			t.Errorf("the repeat gets %+v", again.Vote)
+		}
+	}
+	deletedAt := b.Commit(b.txn(reference.Action{Op: reference.Delete, Key: []byte(kept)})).Vote.Revision
+	b.Commit(b.inElse(kept, 10, reference.Waiver([]byte(kept), deletedAt)))
+	b.expectData(payer, "70")
+}
+
+func TestABareClaimNeedsNoRightAndWaitsInNoQueue(t *testing.T) {
+	for rules, want := range map[int]reference.State{charter.FifthRules: reference.Aborted, charter.SixthRules: reference.Committed} {
+		b := bankUnder(t, rules)
+		b.Amend(chartertest.Amended(b.Charter, charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: payRecord, Write: []string{"c1"}}}}))
+		claim := func(name string, bound uint64) *reference.Txn {
+			below := reference.Comparison{Key: []byte(payRecord), Relation: reference.Less, Number: bound}
+			return b.Sign("c2", reference.Txn{If: []reference.Comparison{below}, Idempotency: reference.NewIdempotency(name)})
+		}
+		if got := b.Commit(claim("one", 0)).Vote; got.State != want {
+			t.Errorf("under rules %d it gets %+v", rules, got)
+		}
+		b.expect(b.Commit(claim("two", 1)), "aborted denied")
+		b.expect(b.Prepare(b.recorded(payRecord, 10), 2), "prepared")
+		if got := b.Prepare(claim("three", 0), 2); got.Status != reference.OK || got.Vote.State != reference.Aborted {
+			t.Errorf("under rules %d, on a locked key, it gets %v", rules, got.Status)
+		}
+	}
+}
+
 func TestTheFifthRulesKeepNoMark(t *testing.T) {
 	b := bankUnder(t, charter.FifthRules)
 	b.losing(func() { b.Commit(b.recorded(payRecord, 10)) }, 2)

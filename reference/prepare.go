@@ -28,6 +28,9 @@ func (m *Machine) prepare(t *turn) Status {
 	holds, isSure := m.reserve(t, u.Proposal)
 	isFree := isSure && m.mayLock(t) && !m.isCrowdedOut(t) && m.books.hasRoomFor(u)
 	switch against := m.objection(t, isFree); {
+	case against.Cause == CauseConflict && t.Txn.isBareClaim(m.terms) && !t.Txn.hasRights(m.terms, t.Txn.Client): // in the key's queue it could hold up the key's owners
+		t.Verdict, t.State = against, Aborted
+		return OK
 	case against.Cause == CauseConflict && t.Txn.HasDecider():
 		m.awaitLocks(t)
 		return Locked
@@ -186,6 +189,10 @@ func (t *turn) findings() (list Findings, areAll bool) {
 // IsAllowed reports whether a client has the rights for all of the transaction, with those that consents lend it. None lends a get. One that may not read a key learns no more of it than
 // by a conditional write: whether it exists, and whether it is at some revision. A floor would tell it the amount.
 func (t *Txn) IsAllowed(terms *charter.Charter, client charter.ID) bool {
+	return t.isBareClaim(terms) && terms.IsActiveClient(client) || t.hasRights(terms, client)
+}
+
+func (t *Txn) hasRights(terms *charter.Charter, client charter.ID) bool {
 	may := func(right charter.Right, key []byte) bool { return t.may(terms, client, right, key) }
 	for _, c := range t.If {
 		isCondition := c.Number == 0 || c.Field == FieldRevision && c.Relation <= NotEqual
@@ -202,6 +209,13 @@ func (t *Txn) IsAllowed(terms *charter.Charter, client charter.ID) bool {
 		}
 	}
 	return true
+}
+
+// isBareClaim reports whether a transaction can only leave a memo. Its one comparison never holds, so it shows nothing, and one step decides it, so it keeps no lock.
+// From the sixth rules on it needs no right, or else the copies of a call would not find each other's claims once the rights had changed.
+func (t *Txn) isBareClaim(terms *charter.Charter) bool {
+	neverHolds := len(t.If) == 1 && t.If[0].Relation == Less && t.If[0].Number == 0
+	return neverHolds && len(t.Actions) == 0 && t.Idempotency.IsSet() && !t.Tentative && terms.Rules() >= charter.SixthRules
 }
 
 // awaitsBranch reports whether the shard must not turn a transaction down for what only one branch does, since it does not know which is taken.

@@ -143,6 +143,9 @@ func (p *plan) attempt(ctx context.Context, q *pb.TxnRequest) (isDone bool, err 
 	if p.succeeded, err = p.judge(ctx, q.Compare); err != nil {
 		return false, err
 	}
+	if err := p.checkUntaken(q); err != nil {
+		return false, err
+	}
 	p.branch = branchOf(q, p.succeeded)
 	if i := slices.IndexFunc(p.branch, func(op *pb.RequestOp) bool { return op.GetRequestPut().GetLease() != 0 }); i >= 0 {
 		endTurn, err := p.leaseTurns.Await(ctx, p.branch[i].GetRequestPut().Lease)

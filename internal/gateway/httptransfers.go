@@ -177,17 +177,18 @@ func withError[Result any](done func(*Result, error)) func(*Result, *Problem) {
 func (c *call) forTransfers(name string) batching.Door {
 	permit := func(judge func(*rights.Caller) error) error { return asError(c.permit(c.caller.Account(), judge)) }
 	return batching.Door{
-		Charter: c.client.Charter(),
+		Charter: c.client.Charter,
+		Now:     time.Now,
 		Name:    name,
 		Claim: func(txn client.Txn, done func(*client.TxnResult, error)) {
 			c.sendTxn(txn, slices.Collect(txn.Keys)[:1], withError(done))
 		},
 		Transact: func(txn client.Txn, done func(*client.TxnResult, error)) { c.startTxn(txn, withError(done)) },
-		Get: func(key []byte, done func(*client.Result, error)) {
-			if err := permit(func(caller *rights.Caller) error { return judgeRecord(caller, key) }); err != nil {
+		Get: func(get client.Op, done func(*client.Result, error)) {
+			if err := permit(func(caller *rights.Caller) error { return judgeRecord(caller, get.Key) }); err != nil {
 				done(nil, err)
 			} else {
-				c.start(client.Op{Kind: client.Get, Key: key}, withError(done))
+				c.start(get, withError(done))
 			}
 		},
 		Probe: func(key []byte, done func(error)) {

@@ -103,7 +103,7 @@ func (g *Gateway) serveTxn(w http.ResponseWriter, r *http.Request) *Problem {
 }
 
 // mayRecall reports whether a caller whose policy forbids a transaction may still learn what an earlier copy did.
-// It must be able to read all that is looked at: the records and what `else` gets, or with no records the key that has the idempotency key.
+// It must be able to read all that is looked at: the records and what a repeat gets, or with no records the key that has the idempotency key.
 func (g *Gateway) mayRecall(w http.ResponseWriter, txn *client.Txn) bool {
 	if checkTxn(txn) != nil || !txn.Writes() {
 		return false
@@ -114,7 +114,8 @@ func (g *Gateway) mayRecall(w http.ResponseWriter, txn *client.Txn) bool {
 	}
 	records := txn.Records()
 	if len(records) > 0 {
-		return mayRead(records...) && (session.Writes(txn.Else) || caller.Transact(&client.Txn{Else: txn.Else}) == nil)
+		repeat := txn.Actions(txn.RepeatBranch())
+		return mayRead(records...) && (session.Writes(repeat) || caller.Transact(&client.Txn{Else: repeat}) == nil)
 	}
 	return txn.IdempotencyKey != "" && mayRead(txn.Homes(g.client.Charter(), 0))
 }

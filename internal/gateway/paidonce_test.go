@@ -15,6 +15,7 @@ import (
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/session/batching"
+	"quayside.example/ledgerwatch/reference"
 )
 
 const recordedPayment = `{%s"if": [{"key": "pay/%[2]s", "create_revision": "0"}], "else": [{"get": "pay/%[2]s"}],
@@ -133,6 +134,9 @@ func TestAPaidPaymentIsNotCalledDeniedOnceItsRightsAreGone(t *testing.T) {
 	d.txn("else", paid)
 	d.want(403, "POST", gateway.TxnPath, fresh)
 	d.wantOutcomes("ok denied", batch)
+	inElse := strings.NewReplacer(`"then"`, `"else"`, `"else"`, `"then"`, `"create_revision"`, `"is": ">", "create_revision"`)
+	d.txn("then", inElse.Replace(paid))
+	d.want(403, "POST", gateway.TxnPath, inElse.Replace(fresh))
 
 	u.Amend(charter.Change{Kind: charter.RevokeClient, Name: "c1"})
 	eventually(t, "the gateway is revoked", func() bool { return strings.Contains(d.send("GET", "/v1/kv/day", nil).body, "revoked") })
@@ -162,6 +166,79 @@ func TestARepeatTakesElseThoughItsConsentHasLapsed(t *testing.T) {
 	d.holds("acct/a", "80")
 }
 
+// recoverShardOf has a key's shard go through a recovery, which loses nothing.
+func (d door) recoverShardOf(u union, key string) {
+	u.AwaitHome()
+	other, get := u.Client("c2"), client.Op{Kind: client.Get, Key: []byte(key), Ordered: true}
+	old := must(other.Do(labtest.Context(d.T), get)).Signed().Epoch
+	d.amend(u, charter.Change{Kind: charter.Recover, Shard: old.Shard, Epoch: old.Number, Term: time.Now().UTC().Format(time.RFC3339), Name: u.Charter.Called(old.Leader())})
+	eventually(d.T, "the recovery has ended the epoch", func() bool {
+		r, err := other.Do(labtest.Context(d.T), get)
+		return err == nil && r.Signed().Epoch.Number > old.Number
+	})
+}
+
+// No answer can tell a record that the recovery has lost from one that was never put.
+func TestAnAbsentRecordOnARecoveredShardShowsNothingUnpaid(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	d, f2 := door{t, g}, door{t, open(t, u.config(t, "c2"))}
+	d.openTheDay()
+	lapsed := fmt.Sprintf(recordedPayment, f2.consentTo("?life=1ns", fmt.Sprintf(recordedPayment, "", "1")), "1")
+	short := []string{paying("pay/2", "a", "b", 5000)}
+	d.want(403, "POST", gateway.TxnPath, lapsed)
+	d.wantOutcomes("short", short, gateway.IdempotencyHeader, "one")
+	d.recoverShardOf(u, "pay/1")
+	d.want(504, "POST", gateway.TxnPath, lapsed)
+	d.wantOutcomes("unknown", short, gateway.IdempotencyHeader, "one")
+	d.wantOutcomes("short", short, gateway.IdempotencyHeader, "two") // its own transaction meets no mark
+}
+
+func TestTheRepeatOfANamedBatchCallsNoDeletedRecordShort(t *testing.T) {
+	t.Parallel()
+	_, d := openAccounts(t, "10")
+	batch := []string{paying("pay/1", "a", "b", 5), paying("pay/2", "a", "b", 50)}
+	d.wantOutcomes("ok short", batch, gateway.IdempotencyHeader, "one")
+	d.send("DELETE", "/v1/kv/pay/1", nil)
+	d.wantOutcomes("unknown short", batch, gateway.IdempotencyHeader, "one")
+}
+
+func TestTheRepeatOfANamedBatchPaysNothingAfterAGrant(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1, func(d *charter.Draft) { d.Access = []charter.Rule{{Prefix: "fees/"}} })
+	d := door{t, g}
+	d.openTheDay()
+	mixed, barred := []string{paying("fees/1", "a", "b", 1), paying("pay/1", "a", "b", 500)}, []string{paying("fees/2", "a", "b", 1)}
+	d.wantOutcomes("denied short", mixed, gateway.IdempotencyHeader, "mixed")
+	d.wantOutcomes("denied", barred, gateway.IdempotencyHeader, "barred")
+	d.want(200, "PUT", "/v1/kv/acct/a", "1000")
+	d.amend(u, charter.Change{Kind: charter.SetAccess})
+	eventually(t, "the shard has the amendment", func() bool { return d.send("PUT", "/v1/kv/fees/0", strings.NewReader("x")).code == 200 })
+	d.wantOutcomes("short short", mixed, gateway.IdempotencyHeader, "mixed")
+	d.wantOutcomes("short", barred, gateway.IdempotencyHeader, "barred")
+	d.holds("acct/a", "1000")
+}
+
+func TestTheRepeatOfANamedBatchPaysNothingThatAnotherPolicyForbade(t *testing.T) {
+	t.Parallel()
+	u, d := openAccounts(t, "100")
+	payer := newProgram(t, u, `"read": ["acct/a", "pay/"], "add": ["acct/a", "acct/b"], "create": ["pay/"]`)
+	batch := []string{paying("pay/1", "a", "c", 1), paying("pay/2", "a", "b", 1)}
+	request := must(http.NewRequestWithContext(t.Context(), "POST", "https://"+payer.HTTPAddress()+gateway.TransfersPath, strings.NewReader(`{"transfers": [`+strings.Join(batch, ",")+`]}`)))
+	request.Header.Set(gateway.IdempotencyHeader, "one")
+	got, err := payer.web.RoundTrip(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer got.Body.Close()
+	var first gateway.TransfersAnswer
+	if must(0, json.NewDecoder(got.Body).Decode(&first)); first.Results[0].Outcome != gateway.Denied || first.Results[1].Outcome != gateway.OK {
+		t.Fatalf("the first copy gets %+v", first.Results)
+	}
+	d.wantOutcomes("short ok", batch, gateway.IdempotencyHeader, "one")
+	d.wantBalances(map[string]string{"a": "99"})
+}
+
 func TestARecordThatWasDeletedOnPurposeServesAgainAfterARecovery(t *testing.T) {
 	t.Parallel()
 	u, g := serving(t, 2)
@@ -172,14 +249,8 @@ func TestARecordThatWasDeletedOnPurposeServesAgainAfterARecovery(t *testing.T) {
 	payment := fmt.Sprintf(recordedPayment, "", record)
 	d.openTheDay()
 	d.txn("then", payment)
-	u.AwaitHome()
-	other := u.Client("c2")
-	old := must(other.Delete(labtest.Context(t), []byte("pay/"+record))).Signed().Epoch
-	d.amend(u, charter.Change{Kind: charter.Recover, Shard: old.Shard, Epoch: old.Number, Term: time.Now().UTC().Format(time.RFC3339), Name: u.Charter.Called(old.Leader())})
-	eventually(t, "the recovery has ended the epoch", func() bool {
-		r, err := other.Do(labtest.Context(t), client.Op{Kind: client.Get, Key: []byte("pay/" + record), Ordered: true})
-		return err == nil && r.Signed().Epoch.Number > old.Number
-	})
+	must(u.Client("c2").Delete(labtest.Context(t), []byte("pay/"+record)))
+	d.recoverShardOf(u, "pay/"+record)
 	d.txn("then", payment)
 	d.txn("else", payment)
 	d.holds("acct/a", "80")
@@ -280,6 +351,18 @@ func TestALateCopyOfADeniedPaymentPaysNothing(t *testing.T) {
 	if d.send("POST", gateway.TxnPath, strings.NewReader(payment), "Ledgerwatch-Request-Id", "one").code == 200 {
 		t.Error("the late copy has paid")
 	}
+}
+
+func TestAConsentOutlastsAJumpOfTheUnionsTime(t *testing.T) {
+	knownbug.Open(t, "a jump ends a consent", "a consent has expired")
+	u, g := serving(t, 1)
+	d, f2 := door{t, g}, door{t, open(t, u.config(t, "c2"))}
+	d.openTheDay()
+	payment := fmt.Sprintf(recordedPayment, f2.consentTo("", fmt.Sprintf(recordedPayment, "", "1")), "1")
+	later := time.Now().Add(2 * time.Hour)
+	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "start", Term: later.UTC().Format(time.RFC3339)})
+	eventually(t, "the time has jumped", func() bool { return d.put("other", "v") > uint64(reference.TimeOf(later.Add(-time.Minute))) })
+	d.want(200, "POST", gateway.TxnPath, payment)
 }
 
 func TestReceiptsShowNoMoreThanWasCredited(t *testing.T) {

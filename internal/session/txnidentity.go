@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/reference"
@@ -47,6 +48,15 @@ func (t *Txn) Home() []byte {
 // TryOf returns a transaction that stands for a request, and so has its home.
 func TryOf(request *Txn, try Txn) Txn { return FiledAt(request.home, try) }
 
+// Claim returns a transaction that only stores an idempotency key with some key. Under rules 6 that needs no right.
+func Claim(key []byte, idempotencyKey string, body []byte) Txn {
+	never := Compare{Key: key, Relation: reference.Less}
+	return Txn{If: []Compare{never}, IdempotencyKey: idempotencyKey, IdempotencyBody: body, isClaim: true}
+}
+
+// IsClaim reports whether the transaction is from [Claim].
+func IsClaim(t *Txn) bool { return t.isClaim }
+
 // Barred returns a transaction that its caller may no longer make. It has no effect, and is denied unless it is the repeat of one that has ended.
 func Barred(t Txn) Txn {
 	if t.isBarred = true; len(t.Records()) > 0 {
@@ -58,13 +68,32 @@ func Barred(t Txn) Txn {
 // IsBarred reports whether the transaction is from [Barred].
 func IsBarred(t *Txn) bool { return t.isBarred }
 
-// Records returns the keys that the transaction demands to be absent, and then puts.
+// Records returns the keys that the transaction puts only if they are absent: see [reference.Txn.Records].
 func (t *Txn) Records() (keys [][]byte) {
 	body, _ := t.outline()
 	for _, put := range body.Records() {
 		keys = append(keys, body.Actions[put].Key)
 	}
 	return keys
+}
+
+// RepeatBranch returns the branch that the transaction takes once its records exist.
+func (t *Txn) RepeatBranch() Branch {
+	body, _ := t.outline()
+	if puts := body.Records(); len(puts) > 0 && body.Actions[puts[0]].Else {
+		return Then
+	}
+	return Else
+}
+
+// absenceIsDoubtedFor covers the day for which a repeat is promised its answer, from a payment that was made while the recovery awaited its signatures.
+const absenceIsDoubtedFor = 2 * reference.LongestMemo
+
+// MayHaveLost reports whether a recovery may have lost the record of a payment that may still be repeated. That it is absent then does not show "not paid".
+// Only the payment's own transaction can, as it meets the marks.
+func MayHaveLost(c *charter.Charter, record []byte, now time.Time) bool {
+	r := c.NewestRecovery(c.ShardOf(record))
+	return r != nil && now.Sub(r.Time) < absenceIsDoubtedFor
 }
 
 // WasEverAllowed reports whether some version of the charter has let some client of the sender's firm send the transaction.
@@ -103,7 +132,10 @@ var ErrRecordLost = fmt.Errorf("%w was paid, and a restore may have lost its rec
 
 // hasMetMark reports whether a shard has voted that a record is lost.
 func (a *txnAttempt) hasMetMark() bool {
-	return slices.ContainsFunc(a.votes, func(p *participant) bool { return p.first.answer.Result.Vote.Refusals[0].Fault == reference.Lost })
+	return slices.ContainsFunc(a.votes, func(p *participant) bool {
+		refusals := &p.first.answer.Result.Vote.Refusals
+		return refusals[0].Fault == reference.Lost || refusals[1].Fault == reference.Lost
+	})
 }
 
 // Waiving returns a transaction that says through which revision the history of one of its records reaches: see [reference.Waiver].

@@ -159,6 +159,10 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-one-idempotency-key-pays-twice.md](bug-one-idempotency-key-pays-twice.md): an idempotency key counted only for the lowest key.
 - [bug-short-payment-is-paid-behind-nginx.md](bug-short-payment-is-paid-behind-nginx.md): a late copy of a batch paid what was called short.
 - [bug-paid-batch-repeat-is-denied.md](bug-paid-batch-repeat-is-denied.md): a denial was passed on with no look at the record.
+- [bug-payment-in-else-pays-twice.md](bug-payment-in-else-pays-twice.md): only a put in the first branch counted as a record.
+- [bug-lost-record-repeat-is-denied.md](bug-lost-record-repeat-is-denied.md): a record that a restore had lost let a denial stand.
+- [bug-named-batch-calls-a-paid-payment-short.md](bug-named-batch-calls-a-paid-payment-short.md): the repeat of a batch took a lost or deleted record for a short payment.
+- [bug-named-batch-pays-after-a-grant.md](bug-named-batch-pays-after-a-grant.md): a change of rights moved the claims by which a batch's copies agree.
 - [bug-paid-consent-repeat-is-denied.md](bug-paid-consent-repeat-is-denied.md): a lapsed or spent consent hid that its payment was made.
 - [bug-revoked-consent-still-counts.md](bug-revoked-consent-still-counts.md): a revoked client's consent passed if it lent no right.
 - [bug-netting-of-a-failed-listing.md](bug-netting-of-a-failed-listing.md): the manual's netting took a failed listing for an empty day, and netted earlier days again.
@@ -536,6 +540,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-h443-large-reads-through-a-follower.md](bug-h443-large-reads-through-a-follower.md): a follower held every value that a client did not read.
 - [bug-h300-one-program-takes-a-gateway.md](bug-h300-one-program-takes-a-gateway.md): connections and memory are now shared out among callers.
 - [bug-h301-certificate-read-once.md](bug-h301-certificate-read-once.md): the TLS files are read again, and the etcd port answers `/version` and `/health`.
+- [bug-jump-ends-a-consent.md](bug-jump-ends-a-consent.md): a jump of the union's time ends every open consent. It is open.
 - [bug-h621-repeat-without-its-record.md](bug-h621-repeat-without-its-record.md): a repeated `prev_kv` or Txn got an error in place of its first answer.
 - [bug-h2047-a-fill-beside-a-dead-home.md](bug-h2047-a-fill-beside-a-dead-home.md): a stand-in waited for the word of the server that it stood in for.
 - [bug-h2046-narrow-links.md](bug-h2046-narrow-links.md): answers that came late were thrown away and asked for again.

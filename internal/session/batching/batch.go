@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/session"
@@ -17,9 +18,10 @@ const largestBatch = (reference.MaxTxnKeys - 1) / 2
 
 // A Door carries out the calls that transfers take. It fails them once the caller's time is over. It may end them on any goroutine.
 type Door struct {
-	Charter  *charter.Charter
+	Charter  func() *charter.Charter
+	Now      func() time.Time
 	Transact func(session.Txn, func(*session.TxnResult, error))
-	Get      func(key []byte, done func(*session.Result, error))
+	Get      func(session.Op, func(*session.Result, error))
 	// Probe waits until a key's shard seems to serve. It gives up while there is still time for other calls.
 	Probe func(key []byte, done func(error))
 	// Forbids returns a denial of a transfer that the caller may not make. It may be nil.
@@ -34,25 +36,24 @@ type Door struct {
 func (d Door) Start(transfers []Transfer, done func([]Outcome)) {
 	outcomes, byPayer := make([]Outcome, len(transfers)), map[string]*payer{}
 	var payers []*payer
-	var barred batch
+	var twins batch // they share a record
 	for i, fault := range faults(transfers) {
 		t, o := &transfers[i], &outcomes[i]
-		if o.transfer, o.Err = t, fault; fault == nil && d.Forbids != nil {
-			o.Err = d.Forbids(t)
-		}
+		o.transfer, o.Err = t, fault
 		switch {
 		case t.fault() != "":
-		case o.Err != nil:
-			barred = append(barred, o)
+		case fault != nil:
+			twins = append(twins, o)
 		case byPayer[t.From] == nil:
-			byPayer[t.From] = &payer{Door: d, all: batch{o}}
+			byPayer[t.From] = &payer{Door: d}
 			payers = append(payers, byPayer[t.From])
+			fallthrough
 		default:
-			byPayer[t.From].all = append(byPayer[t.From].all, o)
+			byPayer[t.From].take(o)
 		}
 	}
 	ended := afterAll(len(payers)+1, func() { done(outcomes) })
-	d.lookUpBarred(barred, ended)
+	d.lookUpBarred(twins, ended)
 	var begun claim
 	if d.Name != "" {
 		begun = begunBy(transfers)
@@ -82,12 +83,24 @@ type batch []*Outcome
 // A payer sends its batches one at a time.
 type payer struct {
 	Door
-	all   batch
-	queue []batch
-	done  func()
+	all                batch // in the caller's order
+	allowed, forbidden batch // by the door
+	queue              []batch
+	done               func()
 
 	begun   claim
 	claimAt []byte // the record with which the copies of a named call agree, or nil
+}
+
+func (p *payer) take(o *Outcome) {
+	if p.Forbids != nil {
+		o.Err = p.Forbids(o.transfer)
+	}
+	if p.all = append(p.all, o); o.Err == nil {
+		p.allowed = append(p.allowed, o)
+	} else {
+		p.forbidden = append(p.forbidden, o)
+	}
 }
 
 // payReachable sends those of the payer's transfers whose shards serve. Transfers share a transaction only for speed, so they must not share an outage.
@@ -99,8 +112,9 @@ func (p *payer) payReachable() {
 	}
 	var needs []*need
 	byShard := map[charter.Shard]*need{}
-	for _, o := range p.all {
-		record, payee := p.Charter.ShardOf([]byte(o.transfer.Record)), p.Charter.ShardOf([]byte(o.transfer.To))
+	union := p.Charter()
+	for _, o := range p.allowed {
+		record, payee := union.ShardOf([]byte(o.transfer.Record)), union.ShardOf([]byte(o.transfer.To))
 		for i, shard := range slices.Compact([]charter.Shard{record, payee}) {
 			if byShard[shard] == nil {
 				byShard[shard] = &need{key: [...]string{o.transfer.Record, o.transfer.To}[i]}
@@ -109,14 +123,14 @@ func (p *payer) payReachable() {
 			byShard[shard].users = append(byShard[shard].users, o)
 		}
 	}
-	needs = slices.DeleteFunc(needs, func(n *need) bool { return len(n.users) == len(p.all) }) // nothing could go on without it
+	needs = slices.DeleteFunc(needs, func(n *need) bool { return len(n.users) == len(p.allowed) }) // nothing could go on without it
 	ended := afterAll(len(needs), func() {
 		for _, n := range needs {
 			if n.err != nil {
 				n.users.fail(n.err)
 			}
 		}
-		p.sendNext(grouped(slices.DeleteFunc(slices.Clone(p.all), func(o *Outcome) bool { return o.Err != nil }))...)
+		p.sendNext(grouped(slices.DeleteFunc(slices.Clone(p.allowed), func(o *Outcome) bool { return o.Err != nil }))...)
 	})
 	for _, n := range needs {
 		p.Probe([]byte(n.key), func(err error) {
@@ -149,7 +163,7 @@ func (b batch) fail(err error) {
 func (p *payer) sendNext(first ...batch) {
 	p.queue = slices.DeleteFunc(slices.Concat(first, p.queue), func(b batch) bool { return len(b) == 0 })
 	if len(p.queue) == 0 {
-		p.finish()
+		p.lookUpBarred(p.forbidden, p.finish)
 		return
 	}
 	b := p.queue[0]
@@ -257,7 +271,8 @@ func (p *payer) endShort(b batch, r *session.TxnResult) {
 
 // isShortWith reports whether a later transfer must be short if one is, and its record is absent. After a restore, only its own transaction can show that it is unpaid.
 func (p *payer) isShortWith(t, later *Transfer) bool {
-	return later.Floor == t.Floor && later.Amount >= t.Amount && p.Charter.NewestRecovery(p.Charter.ShardOf([]byte(later.Record))) == nil
+	union := p.Charter()
+	return later.Floor == t.Floor && later.Amount >= t.Amount && union.NewestRecovery(union.ShardOf([]byte(later.Record))) == nil
 }
 
 // sendUnfound follows the look-up of a batch of which some record exists.
@@ -284,7 +299,7 @@ func (p *payer) sendUnfound(b batch) {
 func (d Door) lookUp(b batch, then func()) {
 	ended := afterAll(len(b), then)
 	for _, o := range b {
-		d.Get([]byte(o.transfer.Record), func(r *session.Result, err error) {
+		d.Get(session.Op{Kind: reference.Get, Key: []byte(o.transfer.Record)}, func(r *session.Result, err error) {
 			if o.Err = err; err == nil && r.Found {
 				if o.State, o.Revision, o.found = Taken, r.Revision, r; bytes.Equal(r.Value, o.transfer.Value()) {
 					o.State = Repeated
@@ -306,7 +321,10 @@ func (d Door) lookUpBarred(b batch, then func()) {
 			switch {
 			case errors.Is(o.Err, session.ErrDenied):
 				o.Err = doubtOf(reasons[i], "its record may not be read")
-			case o.Err == nil && o.found == nil:
+			case o.Err != nil || o.found != nil:
+			case session.MayHaveLost(d.Charter(), []byte(o.transfer.Record), d.Now()):
+				o.Err = doubtOf(reasons[i], "an earlier one may have, and a restore may have lost its record")
+			default:
 				o.Err = reasons[i]
 			}
 		}

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/session/batching"
@@ -26,7 +28,8 @@ func (b *bank) isStopped(key []byte) bool {
 
 func (b *bank) pay(transfers []batching.Transfer) (outcomes []batching.Outcome) {
 	batching.Door{
-		Charter: union,
+		Charter: func() *charter.Charter { return union },
+		Now:     time.Now,
 		Probe: func(key []byte, done func(error)) {
 			done(map[bool]error{true: session.ErrRefused}[b.isStopped(key)])
 		},

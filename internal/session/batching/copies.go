@@ -3,6 +3,7 @@ package batching
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -12,7 +13,7 @@ import (
 // A proxy or a caller may send one named call to several doors, and a copy may arrive after the caller has had another's answer. The records keep a payment from
 // being made twice. But "short" and "denied" leave no record, so a late copy would pay what the caller takes for unpaid.
 //
-// So for each payer the copies agree by two idempotency keys, which are stored with its first record. Each copy first claims `begun`,
+// So for each payer the copies agree by two idempotency keys, which are stored with its first record, whatever the rights and the door's policy are. Each copy first claims `begun`,
 // and the one that gets it goes ahead. The other key decides between two cases, by whoever claims it first:
 //
 //   - Before the first copy says "not paid", it claims that key as `closed`. No other copy then pays anything.
@@ -36,15 +37,13 @@ func begunBy(transfers []Transfer) claim {
 	return claim{"begun", wire.Sum(terms).String()}
 }
 
-var errUnpaidBefore = errors.New("an earlier copy of this call found it short or denied: to try again, give a new idempotency key")
+var (
+	errUnpaidBefore = errors.New("an earlier copy of this call found it short or denied: to try again, give a new idempotency key")
+	errEnded        = errors.New("an earlier one has ended the call: to try again, give a new idempotency key")
+)
 
 func (p *payer) claim(c claim, done func(*session.TxnResult, error)) {
-	p.Claim(session.Txn{
-		If:              []session.Compare{{Key: p.claimAt, Relation: reference.Less}}, // which never holds
-		Then:            []session.Action{{Kind: reference.Put, Key: p.claimAt}},       // only a write has an idempotency key
-		IdempotencyKey:  wire.Sum([]byte(c.key + " " + p.Name)).String(),
-		IdempotencyBody: []byte(c.body),
-	}, done)
+	p.Claim(session.Claim(p.claimAt, wire.Sum([]byte(c.key+" "+p.Name)).String(), []byte(c.body)), done)
 }
 
 func (p *payer) begin() {
@@ -55,7 +54,7 @@ func (p *payer) begin() {
 	}
 }
 
-// claimFrom claims `begun` at the first record that the firm may put, from some transfer on. If there is none, no copy can pay.
+// claimFrom claims `begun` at a transfer's record. Rules 5 deny that to a firm with no right to the record, and then the next is tried.
 func (p *payer) claimFrom(i int) {
 	if i == len(p.all) {
 		p.claimAt = nil
@@ -68,7 +67,7 @@ func (p *payer) claimFrom(i int) {
 		case errors.Is(err, session.ErrDenied):
 			p.claimFrom(i + 1)
 		case errors.Is(err, session.ErrReused):
-			p.all.fail(err)
+			p.allowed.fail(err)
 			p.lookUpBarred(p.all, p.done)
 		case err != nil:
 			p.refuse(err)
@@ -94,16 +93,22 @@ func (p *payer) join() {
 	})
 }
 
-// recallClosed gives the outcomes that the first copy gave.
+// recallClosed gives the outcomes that the first copy gave. It left unpaid each payment whose record has never been written.
 func (p *payer) recallClosed() {
-	p.all.fail(errUnpaidBefore)
+	p.allowed.fail(errEnded)
 	p.lookUpBarred(p.all, func() {
-		for _, o := range p.all {
-			if errors.Is(o.Err, errUnpaidBefore) {
-				o.State = Short
-			}
+		absent := slices.DeleteFunc(slices.Clone(p.allowed), func(o *Outcome) bool { return !errors.Is(o.Err, errEnded) })
+		ended := afterAll(len(absent), p.done)
+		for _, o := range absent {
+			p.Get(session.Op{Kind: reference.Get, Key: []byte(o.transfer.Record), Heads: true}, func(r *session.Result, err error) {
+				if err == nil && r.Heads.OfKey.Revision == 0 {
+					o.State, o.Err = Short, errUnpaidBefore
+				} else {
+					o.Err = doubtOf(errEnded, "its record may have been deleted")
+				}
+				ended()
+			})
 		}
-		p.done()
 	})
 }
 
@@ -121,7 +126,7 @@ func (p *payer) finish() {
 		switch {
 		case o.State == Short || errors.Is(o.Err, session.ErrDenied):
 			unpaid = append(unpaid, o)
-		case o.State == Failed && !errors.Is(o.Err, ErrRecordHidden):
+		case o.State == Failed && !errors.Is(o.Err, ErrRecordHidden) && !slices.Contains(p.forbidden, o):
 			isFinal = false
 		}
 	}

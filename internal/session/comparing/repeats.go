@@ -107,26 +107,34 @@ func (c Client) startUnlessBarred(txn session.Txn, deadline time.Time, done endi
 }
 
 // confirmDenial ends a transaction that has been denied. A caller takes that for "not paid", but a right or a consent may have lapsed since an earlier copy.
-// So if it has records, the denial stands only once they are seen to be absent. If one exists, this is a repeat, and takes the second branch.
+// So if it has records, the denial stands only once they are seen to be absent, and not lost. If they exist, this is a repeat, and takes the other branch.
 func (c Client) confirmDenial(txn session.Txn, denial error, deadline time.Time, done ending) {
 	var look session.Txn
-	for _, record := range txn.Records() {
+	records := txn.Records()
+	for _, record := range records {
 		look.If = append(look.If, session.Compare{Key: record, Target: reference.FieldCreated})
 	}
-	if len(look.If) == 0 || !txn.WasEverAllowed(c.Charter(), c.Self) {
+	if len(records) == 0 || !txn.WasEverAllowed(c.Charter(), c.Self) {
 		done(nil, denial)
 		return
 	}
+	branch, repeat := txn.RepeatBranch(), session.Txn{If: look.If, Else: txn.Else}
+	if branch == session.Then {
+		repeat = session.Txn{If: txn.If, Then: txn.Then}
+	}
+	mayBeLost := func(record []byte) bool { return session.MayHaveLost(c.Charter(), record, c.Now()) }
 	doubt := fmt.Errorf("%w may have happened: have its record read by a firm that may (%s)", session.ErrMayHaveHappened, denial.Error())
 	c.Transact(look, deadline, func(r *session.TxnResult, err error) {
-		switch {
-		case err == nil && r.Branch == session.Then:
+		switch areAbsent := err == nil && r.Branch == session.Then; {
+		case areAbsent && slices.ContainsFunc(records, mayBeLost):
+			done(nil, fmt.Errorf("%w may have happened, as a restore may have lost its record: see `ledgerwatch torn` (%s)", session.ErrMayHaveHappened, denial.Error()))
+		case areAbsent:
 			done(nil, denial)
-		case err != nil || session.Writes(txn.Else):
+		case err != nil || session.Writes(txn.Actions(branch)):
 			done(nil, doubt)
 		default:
-			c.Transact(session.Txn{If: look.If, Else: txn.Else}, deadline, func(r *session.TxnResult, err error) {
-				if err != nil || r.Branch != session.Else {
+			c.Transact(repeat, deadline, func(r *session.TxnResult, err error) {
+				if err != nil || r.Branch != branch {
 					r, err = nil, doubt
 				}
 				done(r, err)

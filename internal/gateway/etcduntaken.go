@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"quayside.example/ledgerwatch/client"
+)
+
+// checkUntaken holds the branch that a plan passes over against the charter, since no shard will see it. Otherwise a mistake there would show only on the day when it is taken.
+// But the repeat of a payment passes over the branch that has paid. It must not be denied because a right has lapsed since.
+func (p *plan) checkUntaken(q *pb.TxnRequest) error {
+	union := p.charter()
+	untaken := client.Txn{Then: actionsOnSingleKeys(branchOf(q, !p.succeeded))}
+	if untaken.Forbidden(union, p.self.ID) == nil && untaken.BreaksBooks(union, p.self.ID) == nil {
+		return nil
+	}
+	whole := client.Txn{Then: actionsOnSingleKeys(q.Success), Else: actionsOnSingleKeys(q.Failure)}
+	for _, c := range q.Compare {
+		if compare, _ := parseCompare(c); c.Target != pb.Compare_LEASE {
+			whole.If = append(whole.If, compare)
+		}
+	}
+	mayBeARepeat := len(whole.Records()) > 0 && p.succeeded == (whole.RepeatBranch() == client.Then)
+	if mayBeARepeat && whole.WasEverAllowed(union, p.self.ID) {
+		return nil
+	}
+	return client.ErrDenied
+}
+
+// actionsOnSingleKeys leaves out ranges, as the rights that they need depend on which keys exist.
+func actionsOnSingleKeys(branch []*pb.RequestOp) (actions []client.Action) {
+	for _, op := range branch {
+		switch get, put, remove := op.GetRequestRange(), op.GetRequestPut(), op.GetRequestDeleteRange(); {
+		case put != nil:
+			actions = append(actions, client.Action{Kind: client.Put, Key: put.Key, Value: put.Value})
+		case get != nil && len(get.RangeEnd) == 0:
+			actions = append(actions, client.Action{Kind: client.Get, Key: get.Key})
+		case remove != nil && len(remove.RangeEnd) == 0:
+			actions = append(actions, client.Action{Kind: client.Delete, Key: remove.Key})
+		}
+	}
+	return actions
+}
