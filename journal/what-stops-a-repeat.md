@@ -36,6 +36,8 @@ So marks cost a batch a fifth to a half more, and the p99 rose from 100 and 79 m
 
 **Upgrade.** A union of ead48d02 with four firms took the new program one firm at a time under batches and payments, and one firm went back meanwhile. An early switch was refused, and the later one failed no call.
 All 3,440 calls were then repeated, and every balance was exact.
+A tester then noticed that ead48d02 cannot decode a vote with the fault `Lost`, so it ignores such a receipt, where the new program heeded it. A shard that has switched can send one to a shard that has not.
+So under rules 5 the new program ignores it too (`TestUnderTheFifthRulesAVoteOnALostRecordIsNoReceipt`). That attempt then lapses, and is made again.
 
 **Limits.** A union at rules 5 has none of this, and `status` says so. Payments from before the switch have no marks. To use a deleted record again within a day, on a shard that was once recovered, takes the right to read it.
 The model of transactions has no recovery, so it was not changed. The tests of package `reference` and the simulated scenes cover this.

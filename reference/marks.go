@@ -2,6 +2,7 @@ package reference
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
@@ -87,6 +88,14 @@ func (m *Machine) refuseLostRecords(t *turn) {
 		}
 	}
 }
+
+// HasMetMark reports whether some shard has refused a branch for a lost record.
+func (v *Verdict) HasMetMark() bool {
+	return v.Refusals[0].Fault == Lost || v.Refusals[1].Fault == Lost
+}
+
+// A shard that has switched may vote so before another has. Earlier programs cannot decode that vote, so under earlier rules no program may heed it.
+var errEarlyMark = fmt.Errorf("a vote on a lost record: %w", charter.ErrEarly)
 
 // leaveMarks follows a commit.
 func (m *Machine) leaveMarks(t *turn) {

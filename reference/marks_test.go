@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/evidence/evidencetest"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
+	"quayside.example/ledgerwatch/wire"
 )
 
 var payRecord = on(2, "pay/17")
@@ -96,6 +97,26 @@ func TestABareClaimNeedsNoRightAndWaitsInNoQueue(t *testing.T) {
 		b.expect(b.Prepare(b.recorded(payRecord, 10), 2), "prepared")
 		if got := b.Prepare(claim("three", 0), 2); got.Status != reference.OK || got.Vote.State != reference.Aborted {
 			t.Errorf("under rules %d, on a locked key, it gets %v", rules, got.Status)
+		}
+	}
+}
+
+// Programs from before the sixth rules cannot decode such a vote, and all must give the same results.
+func TestUnderTheFifthRulesAVoteOnALostRecordIsNoReceipt(t *testing.T) {
+	b := bankUnder(t, charter.FifthRules)
+	fifth := charter.NewChecker(b.Charter)
+	b.Amend(chartertest.Amended(b.Charter, setRules(charter.SixthRules)))
+	b.losing(func() { b.Commit(b.recorded(payRecord, 10)) }, 2)
+	anyProof := func(*charter.Checker, wire.Hash, []byte) (reference.Attestation, error) {
+		return reference.Attestation{}, nil
+	}
+	for record, isLost := range map[string]bool{payRecord: true, on(2, "pay/18"): false} {
+		receipt := b.Prepare(b.recorded(record, 1), 1).Receipt()
+		if _, result, err := receipt.Open(charter.NewChecker(b.Charter), anyProof); err != nil || result.Vote.HasMetMark() != isLost {
+			t.Fatalf("under the sixth rules, the vote on %s is %+v, %v", record, result, err)
+		}
+		if _, _, err := receipt.Open(fifth, anyProof); (err != nil) != isLost {
+			t.Errorf("under the fifth rules, the vote on %s gives %v", record, err)
 		}
 	}
 }

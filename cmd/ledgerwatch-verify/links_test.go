@@ -86,7 +86,7 @@ func TestNeitherTheVerifierNorTheClientLinksTheCouncil(t *testing.T) {
 }
 
 func TestAnAuditorTrustsFewLines(t *testing.T) {
-	const most = 13_500 // that are neither blank nor comments
+	const most = 13_300 // that are neither blank nor comments
 	isCode, code, all := regexp.MustCompile(`(?m)^\t*[^\s/]`), 0, 0
 	for _, name := range pure {
 		for _, file := range list(t, "-f", "{{range .GoFiles}}{{$.Dir}}/{{.}}\n{{end}}", module+name) {

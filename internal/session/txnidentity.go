@@ -132,10 +132,7 @@ var ErrRecordLost = fmt.Errorf("%w was paid, and a restore may have lost its rec
 
 // hasMetMark reports whether a shard has voted that a record is lost.
 func (a *txnAttempt) hasMetMark() bool {
-	return slices.ContainsFunc(a.votes, func(p *participant) bool {
-		refusals := &p.first.answer.Result.Vote.Refusals
-		return refusals[0].Fault == reference.Lost || refusals[1].Fault == reference.Lost
-	})
+	return slices.ContainsFunc(a.votes, func(p *participant) bool { return p.first.answer.Result.Vote.HasMetMark() })
 }
 
 // Waiving returns a transaction that says through which revision the history of one of its records reaches: see [reference.Waiver].
