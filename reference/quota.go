@@ -34,11 +34,17 @@ type replaced struct {
 	latestAt, earlierAt     uint64 // 0 before the sixth rules
 }
 
-// release frees what a horizon has passed. A heap of earlier rules is dated by the end of its period, or by the newest version if that is sooner.
-func (p *replaced) release(horizon, newest uint64, term time.Duration) {
+// date gives the heaps of earlier rules the revision of the newest version. That is stored only at the firm's next charge,
+// which a firm at its quota may never have. So until then they go by their periods too.
+func (p *replaced) date(h *header, term time.Duration) {
 	if p.latestAt == 0 {
-		p.latestAt, p.earlierAt = min((p.period+1)*uint64(term), newest), min(p.period*uint64(term), newest)
+		p.age(h.clock, term)
+		p.latestAt, p.earlierAt = h.newest.Revision, h.newest.Revision
 	}
+}
+
+// release frees what a horizon has passed.
+func (p *replaced) release(horizon uint64) {
 	if p.earlierAt <= horizon {
 		p.earlier = 0
 	}
@@ -83,9 +89,11 @@ func (m *Machine) usageOf(client charter.ID) *usage {
 		u.versions.age(m.header.clock, limits.History)
 		return u
 	}
-	expired, newest := parseExpiry(m.state.get(expiryKey), &m.header, m.began), m.header.newest.Revision
-	u.values.release(expired.Values, newest, limits.ValuesTerm())
-	u.versions.release(expired.Versions, newest, limits.History)
+	u.values.date(&m.header, limits.ValuesTerm())
+	u.versions.date(&m.header, limits.History)
+	expired := parseExpiry(m.state.get(expiryKey), &m.header, m.began)
+	u.values.release(expired.Values)
+	u.versions.release(expired.Versions)
 	return u
 }
 

@@ -120,7 +120,7 @@ func (c *chain) start(genesis *types.GenesisDoc, dir string) error {
 	if state, err = states.Load(); err != nil {
 		return err
 	}
-	c.signer = &signer{key: ed25519.PrivKey(c.log.cfg.Key.Standard()), db: db, failed: c.log.failed, wal: c.settings.WalFile(), took: c.log.recordTook}
+	c.signer = &signer{key: ed25519.PrivKey(c.log.cfg.Key.Standard()), db: db, failed: c.log.failed, wal: c.settings.WalFile()}
 	if err := c.signer.load(); err != nil {
 		return err
 	}

@@ -57,8 +57,6 @@ type Log struct {
 	wake     chan struct{}
 	heard    sync.Map // a charter.ID to the time.Time of its last message
 
-	recordTook time.Duration // by the signer of the last term
-
 	mu    sync.RWMutex // held for reading while a message is handed to the chain
 	chain *chain       // or nil
 }
@@ -191,9 +189,7 @@ func (l *Log) leave() error {
 	if c == nil {
 		return nil
 	}
-	err := c.stop()
-	l.recordTook = c.signer.took
-	return err
+	return c.stop()
 }
 
 // prune deletes the folders of the terms before one.

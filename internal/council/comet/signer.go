@@ -29,8 +29,9 @@ type signer struct {
 	floor   atomic.Int64 // it signs nothing at this height or below
 	last    signed
 	givenUp atomic.Int64 // the last height at which it signs no more, or 0
-	// took is about the longest that it has lately taken to record a vote, which is two syncs.
-	took time.Duration
+	// took is how long it took to record each of its last two votes, and recordedAt when the last was.
+	took       [2]time.Duration
+	recordedAt time.Time
 	// isUnsynced is set once the library has failed to sync its log. To record that log's size then would make its torn tail pass for damage.
 	isUnsynced atomic.Bool
 }
@@ -95,7 +96,8 @@ func (s *signer) sign(next signed, stamp *time.Time, encode func() []byte) ([]by
 			offer(s.failed, fmt.Errorf("cannot record a vote: %w", err))
 			return nil, err
 		}
-		s.took = max(time.Since(began), s.took/2)
+		s.recordedAt = time.Now()
+		s.took = [2]time.Duration{s.took[1], s.recordedAt.Sub(began)}
 	}
 	return s.key.Sign(s.last.Bytes)
 }

@@ -24,10 +24,19 @@ func TestAProposerIsWaitedForAsLongAsItsSyncsTake(t *testing.T) {
 	t.Parallel()
 	const sync = 200 * time.Millisecond
 	s := &signer{key: ed25519.GenPrivKey(), db: slowDB{dbm.NewMemDB(), sync}, wal: filepath.Join(t.TempDir(), "wal")}
-	if err := s.SignVote("chain", &pb.Vote{Type: pb.PrevoteType, Height: 1}); err != nil {
-		t.Fatal(err)
+	vote := func(kind pb.SignedMsgType) (wait time.Duration) {
+		if err := s.SignVote("chain", &pb.Vote{Type: kind, Height: 1}); err != nil {
+			t.Fatal(err)
+		}
+		return s.proposalWait(s.recordedAt)
 	}
-	if wait := s.proposalWait(); wait < 5*sync {
+	if wait := vote(pb.PrevoteType); wait != proposeWait {
+		t.Errorf("after one slow sync, a proposer has %v", wait)
+	}
+	if wait := vote(pb.PrecommitType); wait < 5*sync {
 		t.Errorf("with syncs of %v, a proposer has %v", sync, wait)
+	}
+	if wait := s.proposalWait(s.recordedAt.Add(time.Minute)); wait != proposeWait {
+		t.Errorf("a minute after slow syncs, a proposer has %v", wait)
 	}
 }

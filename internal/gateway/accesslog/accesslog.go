@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -226,8 +227,8 @@ func (l *Log) append(f *os.File, lines []byte, mustSync bool) (written int, err 
 	if err != nil {
 		return 0, err
 	}
-	if info.Mode().IsRegular() && info.Size() == 0 { // it may be new
-		if err := durable.SyncDir(filepath.Dir(l.path)); err != nil {
+	if info.Mode().IsRegular() && info.Size() == 0 { // it may be new, unless the folder is another's to keep
+		if err := durable.SyncDir(filepath.Dir(l.path)); err != nil && !errors.Is(err, fs.ErrPermission) {
 			return 0, err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net"
 	"net/http"
+	"strconv"
 	"sync/atomic"
 )
 
@@ -12,16 +13,23 @@ import (
 
 var errFraming = Invalid.Because("the request has Transfer-Encoding beside Content-Length, or in HTTP/1.0: send one of them, in HTTP/1.1")
 
-// framing looks at a connection's lines. It does not know where bodies end, so a value that holds a faulty head counts too.
+// framing looks at a connection's heads, and passes over its bodies. Where it cannot read a length, it looks at the body too.
 type framing struct {
 	hasSeenFault atomic.Bool
 
 	start, end []byte // of the line so far
-	head       struct{ isOpen, isOld, hasCoding, hasLength bool }
+	head       head
+	body       uint64 // the bytes that are left of a body or a chunk
+	isChunked  bool   // the next line has a chunk's size
+}
+
+type head struct {
+	isOpen, isOld, hasCoding, hasLength bool
+	length                              uint64
 }
 
 // keptBytes is enough of each end of a line.
-const keptBytes = len("transfer-encoding:")
+const keptBytes = 64
 
 // hasTwoFramings reports whether a request may be the faulty one that its connection has seen.
 func hasTwoFramings(conn net.Conn, r *http.Request) bool {
@@ -30,7 +38,16 @@ func hasTwoFramings(conn net.Conn, r *http.Request) bool {
 }
 
 func (f *framing) scan(read []byte) {
-	for part := range bytes.Lines(read) {
+	for len(read) > 0 {
+		if passed := min(f.body, uint64(len(read))); passed > 0 {
+			f.body, read = f.body-passed, read[passed:]
+			continue
+		}
+		part := read
+		if i := bytes.IndexByte(read, '\n'); i >= 0 {
+			part = read[:i+1]
+		}
+		read = read[len(part):]
 		f.start = append(f.start, part[:min(len(part), keptBytes-len(f.start))]...)
 		f.end = append(f.end, part[max(len(part)-keptBytes, 0):]...)
 		f.end = append(f.end[:0], f.end[max(len(f.end)-keptBytes, 0):]...)
@@ -48,12 +65,19 @@ func (f *framing) takeLine() {
 		return len(f.start) >= len(name) && bytes.EqualFold(f.start[:len(name)], []byte(name))
 	}
 	switch {
+	case f.isChunked:
+		size, _, _ := bytes.Cut(f.start, []byte(";"))
+		if f.body = f.number(size, 16); f.body > 0 {
+			f.body += uint64(len("\r\n"))
+		}
+		f.isChunked = f.body > 0
+		return
 	case len(end) == 0 && len(f.start) <= len("\r\n"):
-		h.isOpen, h.isOld, h.hasCoding, h.hasLength = false, false, false, false
+		f.body, f.isChunked, *h = h.length, h.hasCoding, head{}
 	case h.isOpen && isField("transfer-encoding:"):
 		h.hasCoding = true
 	case h.isOpen && isField("content-length:"):
-		h.hasLength = true
+		h.hasLength, h.length = true, f.number(f.start[len("content-length:"):], 10)
 	}
 	if len(end) > 0 && bytes.HasSuffix(end[:len(end)-1], []byte(" HTTP/1.")) {
 		h.isOpen, h.isOld = true, h.isOld || end[len(end)-1] == '0'
@@ -61,4 +85,13 @@ func (f *framing) takeLine() {
 	if h.hasCoding && (h.isOld || h.hasLength) {
 		f.hasSeenFault.Store(true)
 	}
+}
+
+// number reads one from the start of the line. It returns 0 if there is none, or the line is too long to tell.
+func (f *framing) number(text []byte, base int) uint64 {
+	n, err := strconv.ParseUint(string(bytes.TrimSpace(text)), base, 62)
+	if err != nil || len(f.start) == keptBytes {
+		return 0
+	}
+	return n
 }

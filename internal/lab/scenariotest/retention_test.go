@@ -44,3 +44,16 @@ func TestALedgerIsKeptForItsRetentionWhateverTheClocksDo(t *testing.T) {
 		s.expectTrusted(a, b, c)
 	})
 }
+
+// A program of the previous release takes no word that a ledger was dropped until its own wall clock agrees.
+func TestUnderRulesFiveALedgerOutlastsALeadOfTheTime(t *testing.T) {
+	play(t, sim.Setting{Retention: 2 * second, Rules: charter.FifthRules}, func(s *scene) {
+		s.amend(setTerm("start", s.Wall().Add(time.Hour).UTC().Format(time.RFC3339)))
+		s.Wait(5 * second)
+		vouch := s.vouchForAWrite(1)
+		s.Wait(time.Minute)
+		if index := s.truncatedAt(b); index >= vouch.Point.Index {
+			t.Errorf("the ledger is dropped up to entry %d", index)
+		}
+	})
+}

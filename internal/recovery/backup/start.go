@@ -50,11 +50,33 @@ func (p *Plan) startAbove(manifests []*Manifest, successor *charter.Charter) err
 // reached returns a time above every revision that the copy's union can have given by now, unless its time has jumped since the copy was made.
 // If that time was ahead of the copy's wall clock, it has stayed as far ahead.
 func (m *Manifest) reached(now time.Time) time.Time {
-	clock := min(m.clock(), reference.EndOfTime).Wall()
-	if isAhead := clock.Sub(m.Time) > time.Second; isAhead && !m.Time.IsZero() {
-		clock = clock.Add(max(0, now.Sub(m.Time)) + sleepsFor)
+	highest := min(m.clock(), reference.EndOfTime).Wall().Add(revisionsLead)
+	if lead := m.lead(); lead > time.Second && now.Add(lead+sleepsFor).After(highest) {
+		return now.Add(lead + sleepsFor)
 	}
-	return clock.Add(revisionsLead)
+	return highest
+}
+
+// lead returns by how much the union's time was at least ahead of the copy's own. That is the time of its stalest shard,
+// but for those that it may be behind in.
+func (m *Manifest) lead() time.Duration {
+	var current, all []reference.Time
+	for s, remains := range m.Shards {
+		if remains.Clock == 0 {
+			continue
+		}
+		all = append(all, remains.Clock)
+		if !slices.Contains(m.Unreceipted, s) {
+			current = append(current, remains.Clock)
+		}
+	}
+	if len(current) == 0 {
+		current = all
+	}
+	if len(current) == 0 || m.Time.IsZero() {
+		return 0
+	}
+	return min(slices.Min(current), reference.EndOfTime).Wall().Sub(m.Time)
 }
 
 // clock returns the highest of the copy's shards' clocks, or 0 if the manifest has none.

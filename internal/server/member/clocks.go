@@ -3,6 +3,7 @@ package member
 import (
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/clock"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -28,9 +29,14 @@ func (s *Server) Latest() reference.Time {
 }
 
 // SteadyTime returns the time by which ledgers are dropped: see [clock.Steady].
+// Before the sixth rules it is not ahead of the wall clock either, since a challenger may run a program that goes by that alone.
 func (s *Server) SteadyTime() reference.Time {
-	now := s.Now()
-	return s.steady.Read(now, s.Wall(), s.Clock.Earliest(now), s.Checker.Charter().Limits().Retention)
+	now, union := s.Now(), s.Checker.Charter()
+	steady := s.steady.Read(now, s.Wall(), s.Clock.Earliest(now), union.Limits().Retention)
+	if union.Rules() < charter.SixthRules {
+		return min(steady, reference.TimeOf(s.Wall()))
+	}
+	return steady
 }
 
 // highestIn returns the highest time that a request could bring into the shard's state: a floor, a birth or a stamp.
