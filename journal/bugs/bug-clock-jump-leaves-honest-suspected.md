@@ -21,3 +21,5 @@ The obvious mend was to drop ledgers by the shard's age too. But a shard ages on
 A process cannot know of a jump before its start. So it treats any lead of the union's time over its wall clock as a fresh jump, and may keep a ledger for twice the `retention` once. If a jump comes while it is down and its wall clock agrees, it drops ledgers early, as before, but is not suspected for it.
 
 `TestALedgerIsKeptForItsRetentionWhateverTheClocksDo` and `TestSteadyTimeTakesInEachJumpATermLater` show it. Both scripts pass.
+
+A second model-run test found that this broke the upgrade (`upgraded-server-suspected-under-a-lead`). Under a lead of the time, a new server dropped a ledger that an old challenger, which goes by its wall clock, still demanded. So until rules 6 a ledger also waits for the wall clock, and a lead still keeps it that much longer (`TestUnderRulesFiveALedgerOutlastsALeadOfTheTime`).

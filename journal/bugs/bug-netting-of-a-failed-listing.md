@@ -11,3 +11,5 @@ A lower bound by revision would need the last cut-off's listing, which expires a
 While mending it we saw that `$((…))` ran a record's text. The clearing firm could have run commands in every other firm's shell. Each record must now match a pattern first.
 
 No other script in the manual reads a command's output in this way. `TestLongTheClearingDaySettlesEachTradeOnce` runs the page with a refused cut-off, a repeat, a second day and such a record.
+
+A second model-run test found that the pattern came too late (`one-odd-trade-stops-all-netting`). Two firms could match a trade of `12.50`, which nobody can delete, and every later netting stopped. `trade` now refuses what `netting` cannot net.

@@ -6,13 +6,15 @@ An independent, model-run test found this (`slow-council-syncs-stall-failover`).
 
 Each height began with a wait of 250 ms for the proposal, and a failed round added only 150 ms. A proposer syncs many times before its block leaves, so the others voted for nothing, and each of those votes cost more syncs. The pause grew with the square of a sync's time.
 
-A councillor now waits five times as long as it has lately taken to record a vote itself, if that is over 250 ms. No rogue can lengthen that. Carrying over the number of rounds that the last height took would let one do so. A fixed wait of a second would let a proposer that withholds its block cost every failover as much.
+A councillor now waits five times as long as it has taken to record the quicker of its last two votes, if that is over 250 ms. No rogue can lengthen that. Carrying over the number of rounds that the last height took would let one do so. A fixed wait of a second would let a proposer that withholds its block cost every failover as much.
 
 | Each sync | Pause before | After |
 |---|--:|--:|
-| 100 ms | 7.5 s | 3.5 s |
+| 100 ms | 7.5 s | 3.0 s |
 | 200 ms | 24.9 s, and 12 calls failed | 5.9 s, and none failed |
 
-Each figure after is of one run, with the whole union on one core. What is left is the thirty or so syncs in a row that the library needs for a decision and its certificate. So with syncs of 200 ms a call still takes over the 5 s that are promised.
+Each figure after is of one run. That for 200 ms is of the first version, with the whole union on one core. What is left is the thirty or so syncs in a row that the library needs for a decision and its certificate. So with syncs of 200 ms a call still takes over the 5 s that are promised.
 
 `TestAProposerIsWaitedForAsLongAsItsSyncsTake` shows the rule. The script passes with its syncs of 100 ms.
+
+The first version kept the longest recent time, and halved it only at each vote. A second model-run test found that one councillor's old stall then made a later failover take 11 s (`old-stall-slows-a-failover`). A time now counts only for ten seconds, and only if two votes in a row took it.

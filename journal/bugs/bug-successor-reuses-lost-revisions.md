@@ -9,3 +9,5 @@ If a copy's clock was over a second ahead of its wall clock, the successor now s
 A jump after the newest backup is on no copy, so only the firms can know of it.
 
 `TestASuccessorStartsAboveTheWritesThatItsBackupLacks` shows it, and the script passes.
+
+The first version took the lead from the copy's highest clock. But a copy from archives is dated by the shard that ended first, so a second model-run test saw a successor start 90 s ahead with every clock right (`stale-shard-moves-the-successors-time`). The lead is now that of the stalest shard (`TestAShardThatEndedEarlyIsNoSignOfALead`). A lead of under a minute can so go unseen in an idle union.

@@ -11,6 +11,6 @@ Found by an independent, model-run test: `two-framings-accepted`.
 **Mend.** A connection that has left the fast lane looks at the lines that it reads. After a faulty head, a request that is chunked or of HTTP/1.0 gets 400, and the connection is closed.
 Judging heads in the lane would have covered only a connection's first such request.
 
-**Cost.** Those connections' bytes are searched for ends of lines. A value that holds such a head can have a chunked or old request on its connection refused, with no effect.
+**Cost.** Those connections' heads are searched for ends of lines. At first their bodies were too, so a value that quoted a faulty head was refused (`stored-http-head-is-refused`, `TestAValueThatQuotesAFaultyHeadIsNoFault`).
 
 **Test.** `TestARequestWithTwoFramingsIsRefusedAndEndsItsConnection`.
