@@ -139,6 +139,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Wrong answers (W)
 
+- [bug-restore-ends-a-renewed-lease-early.md](bug-restore-ends-a-renewed-lease-early.md): a restore lost a renewal, and kept its lease.
 - [bug-successor-reuses-lost-revisions.md](bug-successor-reuses-lost-revisions.md): a successor did not add the time that had passed since its backups.
 - [bug-time-leap-frees-a-quota.md](bug-time-leap-frees-a-quota.md): a quota went by the shard's clock, and its values by age.
 - [bug-salvage-lists-refused-payments.md](bug-salvage-lists-refused-payments.md): a salvage file's list did not tell a payment that was made from one that was only asked for.
@@ -332,6 +333,9 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Hangs and other broken promises (H)
 
+- [bug-access-log-needs-to-read-its-folder.md](bug-access-log-needs-to-read-its-folder.md): a rotation stopped all writes, if the log's folder could not be listed.
+- [bug-time-to-live-jumps-the-queue.md](bug-time-to-live-jumps-the-queue.md): each `LeaseTimeToLive` was an urgent write.
+- [bug-txns-with-one-lease-go-one-by-one.md](bug-txns-with-one-lease-go-one-by-one.md): Txns that wrote nothing, or waited for a stopped shard, held up the others.
 - [bug-payments-overload-collapses.md](bug-payments-overload-collapses.md): starved servers replaced each other, until almost no payment was made.
 - [bug-equal-stalls-move-seats.md](bug-equal-stalls-move-seats.md): chance made one of many equal servers seem slow.
 - [bug-crashed-server-stays-out-for-minutes.md](bug-crashed-server-stays-out-for-minutes.md): its wait doubled up to 512 s.

@@ -19,6 +19,7 @@ type countdown struct {
 	heardAt  time.Duration // by the timer
 	counted  time.Duration
 	hearings hearings
+	era      int // that of the newest recovery of their shard
 	leases   map[ID]*count
 	renewing map[ID]int // how many renewals of each this gateway has in hand
 }
@@ -44,6 +45,17 @@ func (c *countdown) hear(through uint64, now time.Duration) {
 		}
 	}
 	c.hearings.add(through, c.counted)
+}
+
+// enterEra counts each whole term again after a recovery, which may have lost renewals that this gateway had not heard of.
+func (c *countdown) enterEra(era int) {
+	if era == c.era {
+		return
+	}
+	c.era = era
+	for _, l := range c.leases {
+		l.endsAt = max(l.endsAt, c.counted+padded(l.term))
+	}
 }
 
 func (c *countdown) reprieve(l *count) {

@@ -87,3 +87,18 @@ func TestAStampIsCountedFromWhenTheShardWasHeardToPassIt(t *testing.T) {
 		}
 	}
 }
+
+// The restore has lost a renewal at 33 s, and has left the lease's record as it was.
+func TestALeaseIsCountedAfreshAfterARecovery(t *testing.T) {
+	var c countdown
+	c.see(1, 1, []byte("+50"))
+	for second := range 100 {
+		c.hear(0, time.Duration(second)*time.Second)
+		if second >= 34 {
+			c.enterEra(2)
+		}
+		if isDue := c.isDue(1); isDue != (second > 84) {
+			t.Fatalf("after %d s, that it is due is %v", second, isDue)
+		}
+	}
+}

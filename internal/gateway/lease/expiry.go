@@ -117,6 +117,10 @@ func (b *Book) take(records []client.Record, through uint64, areAll bool) int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.counting.hear(through, b.timer())
+	union := b.client.Charter()
+	if r := union.NewestRecovery(union.ShardOf([]byte(b.terms))); r != nil {
+		b.counting.enterEra(r.Era)
+	}
 	seen := map[ID]bool{}
 	for i := range records {
 		switch id, ok := b.idOf(records[i].Key); {
