@@ -1,0 +1,13 @@
+# One firm's flood fails the other firms' payments that need a lock
+
+> **Current.** Open. It is a case of H3404.
+
+**Found by** an independent, model-run test, with the script `flood-starves-others-locks`.
+
+**How it shows.** One firm has 2,000 callers pay among its own accounts. The others' plain payments all succeed, but take 12 to 15 times as long. So a key that they all put serves 3 or 4 a second, and not 60. At ead48d02, 46 to 50% of the payments that need it failed, after 9.5 s. Since [each key has a door](bug-busy-key-refuses-late.md) 83% fail, three quarters of them at once. The key serves as many during the flood, but fewer are left waiting for its end.
+
+**Cause.** A client may fill the servers until a step takes 250 ms, and every firm then has that delay. A guess: it arises in the processors' queues, where the firms' turns do not apply.
+
+**What failed.** A client's gate of 400 ms left 39% failing, and [rooms](../rooms-for-transactions.patch) 81%.
+
+**Not tried.** A server would have to bound the delay that one firm's work gives the others, and refuse that firm's excess.
