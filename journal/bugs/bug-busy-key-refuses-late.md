@@ -15,7 +15,7 @@
 | ead48d02 | 9; 3; 3; and in turns with the last row 9 | 9.3 to 9.9 s | 73; 54; 62; 79 |
 | Waiters keep their places in the union's gate | 11 | 4 ms | 1.5 |
 | Rooms | 10; 8; 8 | 3 ms | 1.0; 2.7; 1.8 |
-| **A door for each key** | 12; 12 | 3 ms | 1.0; 1.0 |
+| **A door for each key** | 12; 12; 12 | 3 ms | 1.0; 1.0; 1.0 |
 
 **Cost.** An excess that ends within its callers' time-out used to be served afterwards, and is now mostly refused. So beside [another firm's flood](bug-flood-starves-others-locks.md) of 20 s, 83% of the payments on a shared key fail, where 46 to 50% did. Those that join in the first seconds of an overload can still fail late. A transaction on over four shards has no such door, and nor has a key that is only read or added to.
 

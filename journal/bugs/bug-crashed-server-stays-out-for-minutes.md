@@ -8,7 +8,7 @@
 
 **Cause.** A [mark](../../internal/server/policy/mark.go) doubled its life at each failure, up to 512 s. Pauses and cuts counted too.
 
-**Mend.** No back-off may outlast the promised time, so a mark doubles only up to 32 s. The one exception is a mark for slowness in a union of 256 servers or more, which begins longer than that. It is no longer handed on to that server's next crash.
+**Mend.** No back-off may outlast the promised time, so a mark doubles only up to 32 s. The one exception is a mark for slowness in a union of 256 servers or more, which begins longer than that. It is no longer handed on to that server's next crash. The script then gave 4, 10, 18, 34, 33 and 34 s.
 
 **Cost.** A server that keeps failing, or a rogue that leaves no proof, is tried again every 32 s in place of every 512. By arithmetic, a failover of one or two seconds each time stalls its shards for 3 to 6% of the time. That was not measured. [A simulator](../who-is-replaced.md) once gave 1.1% with the long marks, and 24% with marks that never doubled.
 
