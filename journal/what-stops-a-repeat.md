@@ -34,6 +34,10 @@ These runs had four servers and the load on four cores of a crowded machine, wit
 
 So marks cost a batch a fifth to a half more, and the p99 rose from 100 and 79 ms to 1,144 and 164 ms on those full cores. For single payments the cost is lost in the noise.
 
+A profile of the state machine alone found two cheap savings, which change no result. It replayed 100 batches of 32 payments on 8 shards. Each shard worked out what the transaction does on every shard once for each key that it wrote,
+which took a fifth of the time. And it looked for records though no shard had been recovered. Three runs took 259, 253 and 249 ms under rules 5, and 295, 289 and 292 ms under rules 6.
+With both savings they took 227, 224 and 226 ms, and 257, 249 and 282 ms. The savings were not timed apart, and the servers' time and p99 were not measured again. That replay has no disk, so it cannot show what the marks cost there.
+
 **Upgrade.** A union of ead48d02 with four firms took the new program one firm at a time under batches and payments, and one firm went back meanwhile. An early switch was refused, and the later one failed no call.
 All 3,440 calls were then repeated, and every balance was exact.
 A tester then noticed that ead48d02 cannot decode a vote with the fault `Lost`, so it ignores such a receipt, where the new program heeded it. A shard that has switched can send one to a shard that has not.

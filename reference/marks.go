@@ -72,12 +72,13 @@ func (m *Machine) markedAt(key wire.Hash) uint64 { return wire.NewReader(m.state
 
 // refuseLostRecords notes a refusal of the branch that puts the records, if this shard has its part of an earlier payment with one of the records.
 func (m *Machine) refuseLostRecords(t *turn) {
-	if !m.keepsMarks() || len(t.shards) == 1 {
+	wasRecovered := func(s charter.Shard) bool { return s != m.shard && m.terms.NewestRecovery(s) != nil }
+	if !m.keepsMarks() || !slices.ContainsFunc(t.shards, wasRecovered) {
 		return
 	}
 	for _, put := range t.Txn.Records() {
 		record, inElse := t.Txn.Actions[put].Key, t.Txn.Actions[put].Else
-		if t.Else && !inElse || t.stakeOf(record) != nil || m.terms.NewestRecovery(t.Txn.shardOf(m.terms, record)) == nil {
+		if t.Else && !inElse || !wasRecovered(t.Txn.shardOf(m.terms, record)) {
 			continue
 		}
 		paidAt := m.markedAt(markKey(record))
