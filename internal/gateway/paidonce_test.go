@@ -353,6 +353,15 @@ func TestALateCopyOfADeniedPaymentPaysNothing(t *testing.T) {
 	}
 }
 
+func TestAnotherBatchUnderOneIdempotencyKeyIsInvalid(t *testing.T) {
+	knownbug.Open(t, "another batch under one key", `the outcomes are "ok"`)
+	_, d := openAccounts(t, "0")
+	batch := []string{paying("pay/1", "a", "b", 1), paying("pay/2", "a", "b", 1)}
+	d.wantOutcomes("short short", batch, gateway.IdempotencyHeader, "one")
+	d.want(200, "PUT", "/v1/kv/acct/a", "100")
+	d.wantOutcomes("invalid", batch[1:], gateway.IdempotencyHeader, "one")
+}
+
 func TestAConsentOutlastsAJumpOfTheUnionsTime(t *testing.T) {
 	knownbug.Open(t, "a jump ends a consent", "a consent has expired")
 	u, g := serving(t, 1)

@@ -12,6 +12,7 @@ An independent, model-run test found it, by the script `named-batch-pays-after-a
 Under rules 5 it needs the right to read, create or credit the record. Without any of those the next record is tried, so there the bug remains.
 
 **Not chosen.** A claim at the payer's account would also catch a different batch under the same key. But a comparison waits for every add to that account. So a different batch is called `invalid` only where a payer's first record is the same.
+That is still open, and `TestAnotherBatchUnderOneIdempotencyKeyIsInvalid` is marked for it. Such a batch is made as a new call, and its records still keep each payment from applying twice.
 
 **Cost.** A named call claims for a payer whose payments the policy forbids, too. Under rules 6 a client can leave a memo on a shard where it has no right.
 
