@@ -13,6 +13,6 @@ A direct read waits up to 3 s, and not 1 s, while two members of three are late.
 
 **Cost.** While two members are late too, a rogue that withholds its answer holds a get up for those 3 s. Calm loads and the peak are [as before](../one-bound.md#results).
 
-**What failed.** The bound alone served 64 to 77%, and did not recover: the gets that still took a second began the same spiral.
+**What failed.** The bound alone served 64 to 77%, and did not recover: the gets that still took a second began the same spiral. The first mend still collapsed with time-outs of about a second, as no answer came in time to narrow it.
 
-**Tests.** `TestManyLineupsQueueNoMoreThanIsAnswered`, `TestGetsStayDirectWhileAllMembersAreLate` and `TestAFullLinkStaysUsefulAndRecovers`. Each fails without its part of the mend.
+**Tests.** `TestManyLineupsQueueNoMoreThanIsAnswered`, `TestGetsStayDirectWhileAllMembersAreLate`, `TestAnswersToExpiredCallsNarrowTheBound`, `TestAFullLinkStaysUsefulAndRecovers` and `TestAFullLinkStaysUsefulWithShortTimeOuts`. Each fails without its part of the mend.

@@ -1,6 +1,6 @@
 # A gateway that was short of processor time served almost nothing, and did not recover
 
-> **Current.** Mended.
+> **Current.** The collapse is mended.
 
 **Found by** a run on 240 servers. An independent, model-run test then showed it on four cores, with the script `starved-gateway-collapses`.
 
@@ -9,7 +9,8 @@
 **Cause.** As [behind a full link](bug-narrow-gateway-collapses.md), the trios' windows had no bound on their sum. The entrance counted a call as served when it was taken, so it saw no overload. About 90% of the answers came for calls that had ended.
 
 **Mend.** [One bound](../one-bound.md) on all calls in flight. The entrance takes a call only when there is room for it, so what it counts as served is what is answered.
+Small frames no longer take their connections out of sweeps, which had over half of a late client's replies checked singly.
 
-**Cost, and what failed.** See [the design](../one-bound.md).
+**Cost, and what failed.** See [the design](../one-bound.md). Refusals take processor time too, so at three times its capacity the gateway serves 47 to 89% of it.
 
-**Tests.** `TestManyLineupsQueueNoMoreThanIsAnswered`, and those of `internal/window/bound_test.go`.
+**Tests.** `TestManyLineupsQueueNoMoreThanIsAnswered`, `TestAClientSweepsSmallFramesThatAreNotRoutineWithinTheirFirmsPlaces`, and those of `internal/window/bound_test.go`.
