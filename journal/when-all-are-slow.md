@@ -24,7 +24,7 @@ Lateness of up to 25 ms counts as none. In a calm union the common mean is there
 | No stall counts while a third are 25 ms late | 268; 428; 283 | 0; 0; 0 | 0; 0; 8% |
 | ead48d02, in turns with the next two | 725 | 357 | 0 |
 | The mean, against the median | 268, of a capacity of 600, which fails the script | 0 | 1% |
-| **The mean, against what is common** | 836; 687 | 0; 0 | 0; 0 |
+| **The mean, against what is common** | 836; 687; 712 | 0; 0; 0 | 0; 0; 0 |
 
 Tests ran on the same cores during the run that made 268.
 
@@ -37,7 +37,7 @@ Sixteen servers each stand still about every 3 s, on nearly full cores.
 | Before | 15; 23; 10; and in turns with the last row 17; 15 | 0 |
 | Remember each server's peak, beside other trials | 7; 7; 11 | 0 |
 | The mean, against the median | 7; 8 | 0; 0 |
-| **The mean, against what is common** | 0; 0; 4; 0 | 29; 5; 0; 0 |
+| **The mean, against what is common** | 0; 0; 4; 0; 0 | 29; 5; 0; 0; 0 |
 
 The two runs with failures came just before the host's load average was seen at 165. Calls were slow there after the stalls had ended too. We take that for the cause, but did not show it.
 
