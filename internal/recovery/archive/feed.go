@@ -41,6 +41,8 @@ type fed struct {
 	cutAt time.Duration
 	// handedAt is that of the batch which had its last section.
 	handedAt time.Time
+	// found is where the copy ended when the process started. The archive owes that much, though the shard may run no more entries.
+	found ranking.Rank
 }
 
 // A batch is what a feed hands over in one second.
@@ -56,17 +58,29 @@ type batch struct {
 // Feed returns the writer's feed, which must be its only one.
 func (w *Writer) Feed(s *store.Store, settled func(charter.Shard) uint64, refresh func()) *Feed {
 	w.feed = &Feed{writer: w, store: s, settled: settled, refresh: refresh, shards: make([]*fed, w.cfg.Checker.Charter().Shards())}
+	if w.cfg.Checker.Charter().AwaitsUpgrade() { // no archive can have versions of earlier rules
+		return w.feed
+	}
+	for _, shard := range s.Shards() {
+		if c := s.Copy(shard); c.Ran().Index > 0 && c.HeldIndex() > 0 {
+			held, part := c.Held(), w.feed.part(shard)
+			part.found, part.handedAt = ranking.Rank{Era: epochOf(&held).Era, Point: held.Point}, time.Now()
+		}
+	}
 	return w.feed
+}
+
+func (f *Feed) part(shard charter.Shard) *fed {
+	if f.shards[shard] == nil {
+		c := f.store.Copy(shard)
+		f.shards[shard] = &fed{copy: c, value: func(change *reference.Change) reference.Value { return c.Value(&change.Record) }}
+	}
+	return f.shards[shard]
 }
 
 // Ran takes the outcome of the entry that a shard's copy has just run.
 func (f *Feed) Ran(shard charter.Shard, o *reference.Outcome) {
-	s := f.shards[shard]
-	if s == nil {
-		c := f.store.Copy(shard)
-		s = &fed{copy: c, value: func(change *reference.Change) reference.Value { return c.Value(&change.Record) }}
-		f.shards[shard] = s
-	}
+	s := f.part(shard)
 	if o.Point.Index <= s.tip.Index {
 		if s.copy.Has(s.tip.Point) { // it runs again from a checkpoint
 			return
@@ -131,13 +145,22 @@ func (f *Feed) collect(now time.Duration, isLast bool) *batch {
 				b.parcels, b.bytes = append(b.parcels, p), b.bytes+p.length()
 			}
 		}
-		m := mark{shard: charter.Shard(number), era: s.tip.Era, index: s.tip.Index}
+		owed := s.owed()
+		m := mark{shard: charter.Shard(number), era: owed.Era, index: owed.Index}
 		if isComplete {
 			m.settled = f.settled(m.shard)
 		}
 		b.marks, f.held = append(b.marks, m), f.held+len(s.body)
 	}
 	return b
+}
+
+// owed returns how far the archive must have the shard to be current.
+func (s *fed) owed() ranking.Rank {
+	if s.tip.Index == 0 && s.copy.HeldIndex() >= s.found.Index && s.copy.Has(s.found.Point) {
+		return s.found
+	}
+	return s.tip
 }
 
 // newestFinal returns the copy's, or while that catches up, the newest that it keeps within the draft.

@@ -254,3 +254,17 @@ func TestACopyIsNeededUntilTheArchiveHasItsEntries(t *testing.T) {
 	s.await("it can do without", func() bool { return !s.feed.Awaits(0) })
 	r.expectHistories(r.open(s))
 }
+
+// The server has left its shards, so it runs no entry of theirs after the restart.
+func TestARestartedServerArchivesTheShardsThatStandStill(t *testing.T) {
+	r := newRig(t, 1)
+	s := r.servers[0]
+	r.archived(1)
+	unblock := s.block()
+	r.work(2)
+	if unblock(); !s.feed.Awaits(0) {
+		t.Error("an archive that is behind does not need the copy")
+	}
+	s.await("it can do without", func() bool { return !s.feed.Awaits(0) && !s.feed.Awaits(1) })
+	r.expectHistories(r.open(s))
+}

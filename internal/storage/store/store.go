@@ -93,6 +93,16 @@ func (s *Store) Copy(shard charter.Shard) *Copy {
 	return c
 }
 
+// Shards returns those whose copies are not empty.
+func (s *Store) Shards() (shards []charter.Shard) {
+	for _, c := range s.copies {
+		if !c.IsEmpty() {
+			shards = append(shards, c.shard)
+		}
+	}
+	return shards
+}
+
 // EndBatch writes the state of each copy that has changed. Call it before each commit.
 func (s *Store) EndBatch() {
 	for _, c := range s.changed {
