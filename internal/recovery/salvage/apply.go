@@ -52,7 +52,10 @@ func Apply(union *charter.Charter, files []*File, call Caller) (outcomes []Outco
 	all := lossesByKey(files)
 	for _, key := range slices.Sorted(maps.Keys(all)) {
 		outcome, err := settle(union, all[key], call)
-		if errors.Is(err, session.ErrDenied) || errors.Is(err, session.ErrInvalid) { // as for an import's bookmark, which no second run could write either
+		if v := outcome.Verdict; err == nil && (v == Add || v == Transaction || v == Doubtful) {
+			err = leaveToPerson(union, all[key], call)
+		}
+		if isRefusal(err) {
 			outcome.Verdict = Denied
 		} else if err != nil {
 			return outcomes, fmt.Errorf("key %q: %w", key, err)
@@ -102,6 +105,25 @@ func settle(union *charter.Charter, losses []loss, call Caller) (Outcome, error)
 		}
 	}
 	return Outcome{*losses[len(losses)-1].Lost, NoEffect}, nil
+}
+
+// leaveToPerson marks a key whose lost writes no program repeats. The person may find it right as it is, and write nothing.
+// A client that may not write the key can leave no mark, and its verdict stands.
+func leaveToPerson(union *charter.Charter, losses []loss, call Caller) error {
+	last := losses[len(losses)-1]
+	now, _, err := read(last.Request.Key, call)
+	if err == nil && last.needsMark(union, &now) {
+		err = last.mark(call)
+	}
+	if isRefusal(err) {
+		return nil
+	}
+	return err
+}
+
+// isRefusal also holds for a key that no client can write, such as an import's bookmark.
+func isRefusal(err error) bool {
+	return errors.Is(err, session.ErrDenied) || errors.Is(err, session.ErrInvalid)
 }
 
 // nameUnlessServed returns an outcome for a person, unless the key has the very version that its last write left.
@@ -173,7 +195,7 @@ func (l loss) repeat(union *charter.Charter, ofKey []loss, call Caller) (Verdict
 
 // confirm settles a key that is as the write left it. If it is so only because it is as it was at the base, it gets a mark.
 func (l loss) confirm(union *charter.Charter, now *reference.Record, call Caller) (Verdict, error) {
-	if now.Index >= l.Index || !l.isFromBeforeRecovery(union, now) || union.IsInBooks(l.Request.Key) {
+	if !l.needsMark(union, now) {
 		return Served, nil
 	}
 	if err := l.mark(call); err != nil {
