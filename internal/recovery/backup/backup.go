@@ -191,7 +191,7 @@ func (m *Manifest) finishCopy(dir string, c *charter.Charter) (err error) {
 	if err := store.LabelRules(dir, c.Rules()); err != nil { // or an older program would change the copy before it refused it
 		return err
 	}
-	if err := durable.WriteFile(filepath.Join(dir, copyFile), nil, 0o600); err != nil {
+	if err := errors.Join(durable.WriteFile(filepath.Join(dir, copyFile), nil, 0o600), store.LabelCopy(dir, true)); err != nil {
 		return err
 	}
 	// The charter is not listed: it has signatures of its own, and an operator may amend it.

@@ -562,7 +562,7 @@ func TestAServersNewKeyTakesOverItsBackupOrDisk(t *testing.T) {
 	s.expect("late", true)
 }
 
-// L626: nothing tells it from a server's own disk, so the disk's own checks must notice whatever else it has lost.
+// L626
 func TestACopyThatHasLostBothMarksIsWholeOrFails(t *testing.T) {
 	s := newScene(t, 4, 4)
 	s.put("kept")

@@ -105,12 +105,12 @@ func isUsed(dir string) bool {
 func markUsed(dir string) error {
 	mark := filepath.Join(dir, usedFile)
 	if isUsed(dir) && !exists(dir, copyFile) {
-		return nil
+		return store.LabelCopy(dir, false)
 	}
 	if err := durable.WriteFile(mark, nil, 0o600); err != nil {
 		return err
 	}
-	if err := errors.Join(os.RemoveAll(filepath.Join(dir, copyFile)), durable.SyncDir(dir)); err != nil {
+	if err := errors.Join(os.RemoveAll(filepath.Join(dir, copyFile)), store.LabelCopy(dir, false), durable.SyncDir(dir)); err != nil {
 		return err
 	}
 	return durable.WriteFile(mark, []byte("A server has changed this copy.\n"), 0o600)
@@ -130,7 +130,9 @@ func (m *Manifest) CheckCopy(path string) error {
 // IsUnused reports whether a directory is a copy that no server or command has opened. To open it would spoil the hashes in its manifest.
 func IsUnused(dir string) bool { return isCopy(dir) && !isUsed(dir) }
 
-func isCopy(dir string) bool { return exists(dir, ManifestFile) || exists(dir, copyFile) }
+func isCopy(dir string) bool {
+	return exists(dir, ManifestFile) || exists(dir, copyFile) || store.IsLabelledCopy(dir)
+}
 
 // BeginUse must be called before a server opens a data directory. It refuses a copy that is damaged, which could
 // pass for a sound disk with fewer writes, and a directory that [Describe] has made, which would pass for an empty one.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/internal/recovery/backup"
+	"quayside.example/ledgerwatch/internal/storage/store"
 )
 
 // L2242
@@ -20,12 +21,30 @@ func TestACopyAmongAnotherDisksFilesIsRefused(t *testing.T) {
 		for _, wasUsed := range []bool{false, true} {
 			dir := t.TempDir()
 			if s.must(os.CopyFS(dir, os.DirFS(sound))); wasUsed {
-				s.must(errors.Join(backup.BeginUse(dir), os.WriteFile(filepath.Join(dir, "0-backup"), nil, 0o600))) // as copying it again would
+				s.must(errors.Join(backup.BeginUse(dir), os.WriteFile(filepath.Join(dir, "0-backup"), nil, 0o600), store.LabelCopy(dir, true))) // as copying it again would
 			}
 			s.must(os.WriteFile(filepath.Join(dir, name), nil, 0o600))
 			if err := backup.BeginUse(dir); (err != nil) != isRefused {
 				t.Errorf("beside %s, over a used copy: %v; the error is %v", name, wasUsed, err)
 			}
+		}
+	}
+}
+
+func TestACopyThatHasLostBothMarkersIsRefused(t *testing.T) {
+	s := newScene(t, 4, 4)
+	s.put("kept")
+	sound := s.backUp(s.a)
+	for _, wasUsed := range []bool{false, true} {
+		dir := t.TempDir()
+		if s.must(os.CopyFS(dir, os.DirFS(sound))); wasUsed {
+			s.must(backup.BeginUse(dir))
+		}
+		for _, name := range []string{backup.ManifestFile, "0-backup", "backup-in-use"} {
+			s.must(os.RemoveAll(filepath.Join(dir, name)))
+		}
+		if err := backup.BeginUse(dir); (err == nil) != wasUsed {
+			t.Errorf("a server has used it: %v; the error is %v", wasUsed, err)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -59,6 +60,37 @@ func ClaimFolder(dir string) error {
 		}
 	}
 	return nil
+}
+
+// copyNote is in the label of a copy that no server has used, which is otherwise empty. A folder that has lost its label is refused,
+// so no loss of files makes such a copy pass for a server's own disk.
+const copyNote = "This is a backup, which its manifest must show to be whole.\n"
+
+// LabelCopy says in a folder's label whether it is a copy that no server has used.
+func LabelCopy(dir string, isUnused bool) error {
+	var note []byte
+	if isUnused {
+		note = []byte(copyNote)
+	}
+	for _, name := range []string{earlierFormat, Format} {
+		path := filepath.Join(dir, name)
+		info, err := os.Stat(path)
+		if err == nil && info.Size() != int64(len(note)) {
+			err = durable.WriteFile(path, note, 0o600)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// IsLabelledCopy reports what [LabelCopy] has said.
+func IsLabelledCopy(dir string) bool {
+	return slices.ContainsFunc([]string{earlierFormat, Format}, func(name string) bool {
+		info, err := os.Stat(filepath.Join(dir, name))
+		return err == nil && info.Size() > 0
+	})
 }
 
 // CheckLabel returns an error unless [ClaimFolder] has labelled a folder, in any format.
