@@ -57,8 +57,9 @@ func TestRevertBringsBackNoKeyThatHadALease(t *testing.T) {
 	}
 	held := decode[gateway.Snapshot](sh, sh.ok("snapshot --json")).Revision
 	sh.ok("export --out signed")
+	sh.ok("export --format jsonl --out lines")
 	sh.ok("delete jobs/lock")
-	for _, source := range []string{fmt.Sprint("--revision ", held), "--export signed"} {
+	for _, source := range []string{fmt.Sprint("--revision ", held), "--export signed", "--export lines"} {
 		if exit, said, _ := sh.try("revert --prefix jobs/ --apply " + source); exit != exitConflict || !strings.Contains(said, "had a lease") || sh.ok("list") != "" {
 			t.Fatalf("with %s it ends with %d, and says %s", source, exit, said)
 		}

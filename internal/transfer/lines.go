@@ -34,9 +34,8 @@ type line struct {
 	ValueText  *string `json:"value,omitempty"`
 	ValueBytes []byte  `json:"value_base64,omitempty"`
 	Deleted    bool    `json:"deleted,omitempty"`
+	Leased     bool    `json:"leased,omitempty"` // the value had a lease, which no file carries along
 	Past       *Past   `json:"history,omitempty"`
-
-	isLeased bool // which only a signed export shows
 }
 
 // maxLine has room for a value whose every byte is escaped, and for its history.
@@ -53,7 +52,7 @@ func (l *line) hasValue() bool { return l.ValueText != nil || l.ValueBytes != ni
 
 // check returns an error unless the line says one thing, and says it of one key that a union can hold.
 func (l *line) check() error {
-	isOfKey := l.KeyText != nil || l.KeyBytes != nil || l.hasValue() || l.Deleted || l.Past != nil
+	isOfKey := l.KeyText != nil || l.KeyBytes != nil || l.hasValue() || l.Deleted || l.Leased || l.Past != nil
 	switch {
 	case l.Origin != nil && l.End, isOfKey && (l.Origin != nil || l.End):
 		return errors.New(`"export" and "end" each need a line of their own`)
@@ -89,7 +88,7 @@ func lineOf(c *charter.Charter, key []byte, row *export.Row, versions []*referen
 	}
 	if row != nil && !l.Deleted {
 		l.ValueText, l.ValueBytes = spell(row.Value.Data())
-		l.isLeased = session.LeaseIn(row.Value.Salt()) != 0
+		l.Leased = session.LeaseIn(row.Value.Salt()) != 0
 	}
 	if !export.IsBookkeeping(key, uint32(len(l.value()))) {
 		l.Past = &Past{Name: c.Name(), Union: c.Union().String()}

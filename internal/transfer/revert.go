@@ -50,6 +50,8 @@ type Change struct {
 	// LeftAlone says why it is not made, and IsDone that it has been.
 	LeftAlone string `json:"left_alone,omitempty"`
 	IsDone    bool   `json:"done,omitempty"`
+
+	isRepeat bool // its write was told the outcome of an earlier one
 }
 
 // A present record has the digest of its value in place of that.
@@ -150,7 +152,7 @@ func (p *planner) readExport(in *bufio.Reader) (err error) {
 		case l.Deleted:
 			isDeleted[string(key)] = true
 		default:
-			p.want(key, l.value(), l.isLeased)
+			p.want(key, l.value(), l.Leased)
 		}
 		return nil
 	}
@@ -253,8 +255,12 @@ func (g *Gateway) Revert(ctx context.Context, r *Reversal) error {
 
 const writtenSince = "it has been written since"
 
-// checkReverted counts a change as done only if its key shows it. A repeated write is told its first outcome, whatever has come since.
+// checkReverted counts a repeated write as done only if its key shows it, since that is told its first outcome, whatever has come since.
+// Any other has set its key back just now, and later writes build on that.
 func (g *Gateway) checkReverted(ctx context.Context, r *Reversal) error {
+	if !slices.ContainsFunc(r.Changes, func(c Change) bool { return c.isRepeat }) {
+		return nil
+	}
 	all, _, err := g.listAt(ctx, r.prefix, 0)
 	if err != nil {
 		return fmt.Errorf("cannot check the keys: %w", err)
@@ -262,7 +268,7 @@ func (g *Gateway) checkReverted(ctx context.Context, r *Reversal) error {
 	for i := range r.Changes {
 		c := &r.Changes[i]
 		now, exists := all[string(c.Key())]
-		if isRight := exists == (c.Op == "put") && (!exists || now.digest == wire.Sum(c.To.Bytes())); c.IsDone && !isRight {
+		if isRight := exists == (c.Op == "put") && (!exists || now.digest == wire.Sum(c.To.Bytes())); c.isRepeat && !isRight {
 			c.IsDone, c.LeftAlone = false, writtenSince
 		}
 	}
@@ -285,7 +291,8 @@ func (g *Gateway) write(ctx context.Context, c *Change, asOf uint64) error {
 	} else {
 		header.Set("If-Match", front.ETag(c.Revision))
 	}
-	_, err := g.tryWith(ctx, method, gateway.KeyURL(gateway.KeyPath, string(c.Key()), nil), header, c.To.Bytes())
+	_, answer, err := g.tryWith(ctx, method, gateway.KeyURL(gateway.KeyPath, string(c.Key()), nil), header, c.To.Bytes())
+	c.isRepeat = answer.Get(gateway.RepeatedHeader) != ""
 	return err
 }
 
