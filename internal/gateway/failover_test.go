@@ -144,6 +144,8 @@ func (a hangingArchive) Find([]byte, uint64, int) ([]archive.Receipt, error) {
 	return nil, nil
 }
 
+func (hangingArchive) Fault() string { return "" }
+
 func TestADiskThatHangsHoldsNoCallBeyondItsTime(t *testing.T) {
 	t.Parallel()
 	u, plain := serving(t, 1)

@@ -40,6 +40,8 @@ type Archive interface {
 	Find(key []byte, before uint64, limit int) ([]archive.Receipt, error)
 	// Since returns up to limit receipts from a time on, or after a cursor, and the cursor for the rest.
 	Since(from time.Time, after []byte, limit int) ([]archive.Receipt, []byte, error)
+	// Fault says that damage has lost a receipt, or is empty.
+	Fault() string
 }
 
 // receipts keeps the receipt of every write that takes effect. A caller hears of its write only
@@ -245,4 +247,12 @@ func (h *historian) serveReceipts(w http.ResponseWriter, r *http.Request, key []
 		page[i] = KeptReceipt{kept.Revision, kept.Op, kept.Time, kept.Receipt}
 	}
 	return sendJSON(w, page)
+}
+
+// fault says that damage has lost a kept receipt, or is empty. A gateway that keeps none has a nil k.
+func (k *receipts) fault() string {
+	if k == nil {
+		return ""
+	}
+	return k.archive.Fault()
 }

@@ -127,7 +127,7 @@ func (l *lookout) status(ctx context.Context) Status {
 	}
 	status.Warnings = append(status.Warnings, leaseWarnings(c, polled.Servers)...)
 	status.Warnings = append(status.Warnings, rulesWarnings(c)...)
-	for _, fault := range []string{l.policy.Fault(), l.accessLog.Fault()} {
+	for _, fault := range []string{l.policy.Fault(), l.accessLog.Fault(), l.receipts.fault()} {
 		if fault != "" {
 			status.Warnings = append(status.Warnings, "At this gateway: "+fault+".")
 		}

@@ -15,6 +15,7 @@ package archive
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -63,6 +65,9 @@ type Archive struct {
 
 	mu sync.RWMutex // a search may outlive the gateway's patience
 	db *pebble.DB   // nil once closed
+
+	stopScrub func() // and waits
+	fault     atomic.Pointer[string]
 }
 
 // Open opens the archive in a directory, and makes one if there is none.
@@ -84,20 +89,31 @@ func open(fs vfs.FS, dir string, keepFor time.Duration, logger *slog.Logger) (*A
 	options.Merger = summing
 	// Pebble would try a flush again for ever, and meanwhile hold up every commit.
 	options.EventListener = &pebble.EventListener{BackgroundError: func(err error) { options.Logger.Fatalf("%v", err) }}
+	a := new(Archive)
+	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { a.noteDamage(info.Details, logger) } // Pebble would end the process
 	db, tally, err := openTallied(dir, options)
 	if err != nil {
 		return nil, fmt.Errorf("cannot open the receipts in %s: %w", dir, err)
 	}
 	opened := time.Now()
-	a := &Archive{db: db, tally: tally, expiry: expiry{keepFor: keepFor, uptime: func() time.Duration { return time.Since(opened) }, ends: map[uint32]time.Duration{}}}
+	a.db, a.tally = db, tally
+	a.expiry = expiry{keepFor: keepFor, uptime: func() time.Duration { return time.Since(opened) }, ends: map[uint32]time.Duration{}}
 	if err := a.expiry.load(db); err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot read the receipts in %s: %w", dir, err), db.Close(), tally.file.Close())
+	}
+	var scrubber sync.WaitGroup
+	ctx, cancel := context.WithCancel(context.Background())
+	scrubber.Go(func() { a.scrub(ctx, logger) })
+	a.stopScrub = func() {
+		cancel()
+		scrubber.Wait()
 	}
 	return a, nil
 }
 
 // Close closes the archive.
 func (a *Archive) Close() error {
+	a.stopScrub()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	db := a.db

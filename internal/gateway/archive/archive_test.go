@@ -125,6 +125,7 @@ func TestNoClockAndNoCrashShortensTheTerm(t *testing.T) {
 			at := clocks[random.IntN(len(clocks))].AddDate(0, 0, random.IntN(20))
 			err = errors.Join(err, a.Add([]Receipt{{Key: []byte("k"), Revision: uint64(len(addedAt)), Time: at}}))
 		}
+		a.stopScrub() // a crash ends that too
 		stop := []func() error{a.Close, a.db.Close}[random.IntN(2)]
 		found, _ = a.Find([]byte("k"), math.MaxUint64, len(addedAt))
 		if err := errors.Join(err, stop()); err != nil {

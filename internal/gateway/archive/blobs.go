@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// mostChecked bounds the bytes of receipts that a start reads, since an archive can have terabytes.
+// mostChecked bounds the bytes of receipts that a start reads, since an archive can have terabytes. The scrubber reads the rest.
 const mostChecked = 256 << 20
 
 // checkBlobs looks at the files that have the receipts themselves, which Pebble opens only when one is asked for.

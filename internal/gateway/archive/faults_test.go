@@ -17,6 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
 func must[T any](v T, err error) T {
@@ -113,5 +115,48 @@ func TestDamageToTheReceiptsOwnFilesIsReported(t *testing.T) {
 				t.Fatalf("opening it gave %v", err)
 			}
 		})
+	}
+}
+
+// openDamaged returns an archive with revisions 1 to 3, of which the first has a flipped bit.
+// Without its tally a start reads no receipt, as it reads none beyond mostChecked.
+func openDamaged(t *testing.T) *Archive {
+	dir := t.TempDir()
+	a := must(Open(dir, day, slog.Default()))
+	for revision := range uint64(3) { // the damaged one is beyond the scrubber's first piece
+		must(0, a.Add([]Receipt{{Key: []byte("k"), Revision: 3 - revision, Time: time.Now(), Receipt: make([]byte, scrubBytes)}}))
+		must(0, a.db.Flush())
+	}
+	if must(0, a.Close()); a.Fault() != "" {
+		t.Fatalf("sound receipts have the fault %q", a.Fault())
+	}
+	path := slices.Max(must(filepath.Glob(filepath.Join(dir, "*.blob"))))
+	content := must(os.ReadFile(path))
+	content[10] ^= 1
+	must(0, errors.Join(os.WriteFile(path, content, 0o600), os.Remove(filepath.Join(dir, tallyName))))
+	a = must(Open(dir, day, slog.Default()))
+	t.Cleanup(func() { must(0, a.Close()) })
+	return a
+}
+
+func TestAFlippedBitLosesNoReceipt(t *testing.T) {
+	knownbug.Open(t, "flipped-bit-hides-in-many-receipts", "the receipt is lost")
+	if _, err := openDamaged(t).Find([]byte("k"), 2, 1); err != nil {
+		t.Errorf("the receipt is lost: %v", err)
+	}
+}
+
+func TestDamageThatAStartMissesIsFoundUnasked(t *testing.T) {
+	a := openDamaged(t)
+	for deadline := time.Now().Add(time.Minute); a.Fault() == ""; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the damage is not found")
+		}
+	}
+	if _, err := a.Find([]byte("k"), 2, 1); err == nil {
+		t.Error("a lost receipt is not an error")
+	}
+	if found := must(a.Find([]byte("k"), 4, 1)); len(found) != 1 {
+		t.Error("a sound receipt is not found")
 	}
 }
