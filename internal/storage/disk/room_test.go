@@ -5,10 +5,14 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
 // A smallFS says that it has a size, and notes whether its files have ever outgrown that.
@@ -150,4 +154,29 @@ func TestADiskWhoseDirectoryIsDeletedStops(t *testing.T) {
 		t.Errorf("a commit gives %v", err)
 	}
 	_ = d.Close() // which has nowhere to write
+}
+
+// All of its files of values are garbage, so deleting any would make room.
+func TestADiskWithNothingFreeOpens(t *testing.T) {
+	knownbug.Open(t, "a full disk cannot start", "no space left on device")
+	fs := &smallFS{FS: vfs.NewMem()}
+	d := openByHand(fs)
+	d.putRoomy(Settled)
+	for i := range uint64(roomValues) {
+		d.Delete(slotKey(testShard, i))
+	}
+	d.indexAll()
+	orPanic(d.Close())
+	fs.size.Store(fs.used())
+	full := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && fs.used() >= fs.size.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	opened, err := Open(testDir, tiny(full))
+	if err != nil {
+		t.Fatalf("it does not open: %v", err)
+	}
+	orPanic(opened.Close())
 }
