@@ -5,6 +5,12 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Lost data (L)
 
+- [bug-restart-abandons-the-archive.md](bug-restart-abandons-the-archive.md): after a restart, a shard that ran no entry was never archived, and its copy was dropped.
+- [bug-second-salvage-undoes-a-transaction.md](bug-second-salvage-undoes-a-transaction.md): a key that salvage left to a person got no mark, so an older file brought it back.
+- [bug-backup-without-its-markers.md](bug-backup-without-its-markers.md): a backup without `backup.json` and `0-backup` passed for a disk, and was not checked.
+- [bug-flipped-bit-hides-in-many-receipts.md](bug-flipped-bit-hides-in-many-receipts.md): damage beyond the newest 256 MiB of kept receipts went unseen; the receipt is still lost.
+- [bug-second-restore-revives-given-up-writes.md](bug-second-restore-revives-given-up-writes.md): a backup from before an earlier restore, and far beyond its base, revives given-up writes (open).
+- [bug-salvage-undoes-a-delete-that-found-nothing.md](bug-salvage-undoes-a-delete-that-found-nothing.md): a lost put is repeated although a client has deleted its key since the restore (open).
 - [bug-drain-abandons-the-archive.md](bug-drain-abandons-the-archive.md): a server that left a shard while its archive was out never archived the last writes, and said that it was current.
 - [bug-forbidden-import-writes-half.md](bug-forbidden-import-writes-half.md): an import into a book wrote the payments without the accounts, and an `--out` replaced a private key.
 - [bug-backup-drops-the-salvage-file.md](bug-backup-drops-the-salvage-file.md): a backup left out the only copy of salvaged writes, and was labelled with an older format.
@@ -139,6 +145,11 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Wrong answers (W)
 
+- [bug-revert-denies-its-own-write.md](bug-revert-denies-its-own-write.md): a key that a program updated after its revert was reported as left alone.
+- [bug-fill-keeps-false-salts.md](bug-fill-keeps-false-salts.md): a rogue supplier can plant false salts, and confirm them if it stays (open).
+- [bug-header-revision-misses-a-put.md](bug-header-revision-misses-a-put.md): a get's header can lie below an answered put of another shard (open).
+- [bug-header-stands-still-without-councillors.md](bug-header-stands-still-without-councillors.md): a gateway that is cut off from the councillors gives gets ever older headers (open).
+- [bug-put-below-an-answered-revision.md](bug-put-below-an-answered-revision.md): a rogue leader can date a put early, after a get has missed it (open).
 - [bug-restore-ends-a-renewed-lease-early.md](bug-restore-ends-a-renewed-lease-early.md): a restore lost a renewal, and kept its lease.
 - [bug-successor-reuses-lost-revisions.md](bug-successor-reuses-lost-revisions.md): a successor did not add the time that had passed since its backups.
 - [bug-time-leap-frees-a-quota.md](bug-time-leap-frees-a-quota.md): a quota went by the shard's clock, and its values by age.
@@ -243,6 +254,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Accountability and security (A)
 
+- [bug-balance-found-by-overflow.md](bug-balance-found-by-overflow.md): some 8,000 large credits show a balance that the gateway's policy hides (open).
 - [bug-clock-jump-leaves-honest-suspected.md](bug-clock-jump-leaves-honest-suspected.md): ledgers and garbage went by wall clocks, which left honest servers suspected, or kept garbage for a day.
 - [bug-crash-loses-access-log-lines.md](bug-crash-loses-access-log-lines.md): a crash lost the lines of acknowledged writes.
 - [bug-stale-listing-goes-unproven.md](bug-stale-listing-goes-unproven.md): a claim of another incarnation no longer counts. Open: it is not proven either.
@@ -301,6 +313,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Crashes (C)
 
+- [bug-full-disk-cannot-start.md](bug-full-disk-cannot-start.md): a server needs a little room to open its index, before it can free any garbage (open).
 - [bug-stand-in-fills-its-own-disk.md](bug-stand-in-fills-its-own-disk.md): after `absence` a stand-in fetched a shard into a nearly full disk, and exited.
 - [bug-sighup-ends-every-process.md](bug-sighup-ends-every-process.md): SIGHUP killed gateways and servers, and made councillors panic.
 - [bug-slow-backup-fills-the-servers-disk.md](bug-slow-backup-fills-the-servers-disk.md): a backup kept every file that was written while it ran.

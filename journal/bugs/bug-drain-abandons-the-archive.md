@@ -10,6 +10,6 @@
 
 **Fix.** The copy stays until the archive has been current since its last section, for up to the `retention`.
 
-**Cost.** The room of that copy for so long. A server that restarts meanwhile may still drop it.
+**Cost.** The room of that copy for so long. A server that restarted meanwhile [still dropped it](bug-restart-abandons-the-archive.md).
 
 **Test.** `TestACopyIsNeededUntilTheArchiveHasItsEntries` has the rule. Only the script shows that a server heeds it.

@@ -10,4 +10,4 @@
 
 **Test.** `TestADamagedCopyIsRefused`.
 
-**Limit.** A copy that has lost both passes for an old disk.
+A copy that had lost both [passed for an old disk](bug-backup-without-its-markers.md).

@@ -13,6 +13,6 @@ After the commit, a listing that is refused is tried again until the call's time
 
 **Cost.** One caller takes about 60 locks at a time, and the others wait. Our first try let them fill its whole share, and 147 calls of 400 were refused at the door.
 
-**What remains.** A shard that stops between the commit and the listing, and stays so for the call's whole time, still leaves the outcome unknown in part.
+**What remains.** A shard that stops between the commit and the listing, and stays so for the call's whole time, still leaves the outcome unknown in part. The key stays until it is deleted or its lease ends. `TestALockWhoseListingFailsIsNotLeftHeld` is marked.
 
 **Test.** `TestALockThatIsTakenIsNeverReportedAsFailed`.

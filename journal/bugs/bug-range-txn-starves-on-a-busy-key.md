@@ -10,6 +10,6 @@ Found by an independent, model-run test: `range-txn-starves-on-a-busy-key`.
 
 **Mend.** The condition is now only that the comparisons come out the same. For the second branch, that is only the first that failed.
 
-**What remains.** Comparisons of a value, a lease or a count of versions still need the key unchanged, and can starve.
+**What remains.** Comparisons of a value, a lease or a count of versions still need the key unchanged, and can starve. A shard cannot compare a lease, and passing the other comparisons on as they are was not tried. `TestATxnWithARangeOutlastsAPutOfTheValueThatItCompares` is marked.
 
 **Test.** `TestATxnWithARangeDependsOnlyOnWhatItCompares`.

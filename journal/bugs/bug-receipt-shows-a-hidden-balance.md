@@ -28,6 +28,6 @@ Leaving out only the salt would not do: a number's length is its order of magnit
 **Cost.** Those calls need `read`. A caller that may not read the leases' records gets no receipt of a put with a lease. Payments keep theirs.
 
 **What remains.** The receipt of a write that replaces a record has that record's revision. And a gateway does not sum a caller's blind adds, as a shard does a firm's:
-some 8,000 adds of 2⁵⁰ to one key reach overflow, and so show its amount. Outside balanced books nothing stops those.
+some 8,000 adds of 2⁵⁰ to one key reach overflow, and so [show its amount](bug-balance-found-by-overflow.md). Outside balanced books nothing stops those.
 
 **Tests.** `TestNoCallTellsWhatThePolicyHides` makes some 170 calls under each single right, and searches all that comes back. `TestAReceiptIsWithheldOnlyIfItShowsAHiddenRecord`.

@@ -8,8 +8,8 @@
 
 **Cause.** Only the records of leases were skipped, and not the keys that had one.
 
-**Fix.** Listings with values say `leased`, and a signed export has the lease in each value's salt. Such a key is left alone and named. JSON lines show no lease, so a revert to those can still do this.
+**Fix.** Listings with values say `leased`, and a signed export has the lease in each value's salt. Such a key is left alone and named. JSON lines say `leased` too. Those that an earlier program has exported do not, so a revert to them can still do this.
 
-**Cost.** One optional field in listings.
+**Cost.** One optional field in listings and in JSON lines. An earlier program refuses a line that has it.
 
 **Test.** `TestRevertBringsBackNoKeyThatHadALease`.
