@@ -82,8 +82,31 @@ The script `three-firms-return`, on four cores of a busy host. Unless the load i
 | Before | 16,000, given | 29 | 30 | 6 |
 | The servers' part alone | 16,000, given | 5 | 13 | 0 |
 | With the client's queue | 26,295 | 13 | 18 | 0 |
+| Later, in turns: the same | 45,026 | 23 | 22 | 0 |
+| ead48d02 | 34,559 | 40+ | 36 | 31 |
+| The same as before that | 53,462 | 40+ | 23 | **7** |
+
+The script allows 5%, so the last run still shows the bug. We do not know how much of the difference in load is the host's.
+
+**On a machine that is full as a whole, the mend did not help.** We ran seven to nine unions at once on 32 cores, three times for each build. The script showed the bug in all 18 runs of ead48d02, with 63 to 76% failing in 17 of them. It showed it in all 6 runs of this build that were not void, with 64 to 86%. Three more were void. That is no fair comparison, since this build had six unions of 80 servers beside it, and the old one two. Nearly all of those large unions failed before any fault, or never started, so they showed nothing.
 
 The pile of hand-ins reached 126, and was gone 5 s after the last stall.
+
+## What is left in a large union
+
+The script `challenges-feed-on-delay` kills a third of 80 servers for 45 s. These are single runs, with [late challenges mended](bugs/bug-challenges-feed-on-delay.md) too.
+
+| Cores | Build | Calm p99, ms | Calls failed for, s | Failed from 30 s on, % |
+|--:|---|--:|--:|--:|
+| 4 | This one | 92 | 10 | 0 |
+| 3 | The same | 623 | 40+ | 56 |
+| 3 | The same, with every complaint logged | 434 | 40+ | 99 |
+| 3 | Stalls are never a ground for a complaint | 336 | 32 | 3 |
+| 3 | With c7112fd7, which moves no seats for common stalls | 311 | 33 | 2 |
+
+So replacement for stalls most likely kept it going, though the host was also quieter in the last two runs. From 15 s after the return, most of the logged complaints were "it keeps stalling", up to 250 a second, and next to none were of missing vouches or consents. The shards that served fell from 600 to 227 in the other run, while none went home.
+
+What remains on three cores is most likely a lack of room. The calm union already takes 2.8 of them, at 1,600 calls a second. In the bad state no one part stood out in the servers' profile: 14% went to reports and the choice of members, 13% to decoding frames, 10% to sending them, and 7% to witnessing. Half of the examination of vouches was reading the log for other vouches of the same signer, which a witness does at each of its four looks. That is not mended. The last part of the patch has the switches, of which only `nostutter` gave a valid run.
 
 ## What it costs
 
@@ -91,7 +114,7 @@ The pile of hand-ins reached 126, and was gone 5 s after the last stall.
 - With over four hand-ins of one firm open, one that is lost with no sign waits up to 16 s, and not 1 s.
 - A hand-in reaches the disk up to a second later. Each server keeps 6 MB more of results after it has caught up.
 - A server of ead48d02 never says that a claim is true. So beside those a dispute is repeated every 16 s, until either side is exposed.
-- When a server returns, all its shards stop at once, for about a second on full cores.
+- When a server returns, all its shards may stop at once. In one run on full cores that raised the p99 to 1.1 s.
 
 ## Wrong guesses
 

@@ -25,3 +25,4 @@ An earlier trial let only the origin ask witnesses, and only once. A witness tha
 It costs a member with a cut link fewer tries before it suspects: two rounds of witnesses, where it had eight.
 
 This alone does not make the script pass. In one run with 80 servers on four cores of a busy host, 55% of the calls still failed from 30 s on, while the shards that served fell from 630 to 360 of 800.
+[checks-under-load.md](../checks-under-load.md#what-is-left-in-a-large-union) has the later runs, which pass, and what else kept it going.

@@ -1,6 +1,6 @@
 # Calls went on failing after three firms had returned
 
-> **Current.** Mended.
+> **Current.** Mended in part. The script passed three runs of four, and fails on a machine that is full as a whole.
 
 **Found by** an independent, model-run test, with the script `three-firms-return`.
 
