@@ -162,6 +162,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 
 - [thin-shards.md](thin-shards.md): what a call costs among 2,000 shards, and what each saving gains.
 - [where-the-peak-goes.md](where-the-peak-goes.md): the budget of a call, what makes the tail and the refusals, and eleven things that did not pay.
+- [what-the-mends-cost-the-peak.md](what-the-mends-cost-the-peak.md): the peak beside ead48d02, in turns.
 - [the-budget-of-a-call.md](the-budget-of-a-call.md): 240 servers with a core each, a call against its limits, and trials that halved it or failed.
 - [the-deciding-goroutine.md](the-deciding-goroutine.md): what the fifth rules cost, by cause, and what runs for over a millisecond.
 - [the-last-builds-figures.md](the-last-builds-figures.md): every run behind the page on performance, beside 63a61d31 and etcd.

@@ -65,3 +65,17 @@ The check from outside was twice eased to take two firms' signatures on a transa
 | The simulator's last fault | Service while an old council, which has yet to hand over the time, lacks its quorum. | The manual demands that quorum. Only such draws are dropped. |
 
 **As strict or stricter:** the scheduler's tests of shares, `TestAServerTakesNoSeatWhileItIsBusyCatchingUp`, `TestAFalseAccountOfADiskCostsARestoreOnlyASecondAmendment`, the judge of several setbacks, and the disk's tests of lost power.
+
+## The changes from ead48d02 to rules 6
+
+Five model-run readers, none of whom wrote the changes, read the existing tests that those had touched. Most were as strict or stricter. These were not:
+
+| Test | The change | What was done |
+|---|---|---|
+| `TestAnAuditorTrustsFewLines` | The cap rose from 13,000 lines to 13,500, for rules 6 | It is 13,300, the next hundred above the count |
+| The archive's `yield_test.go` | Simulated devices replaced the table of cases, and a yielder that ignored a near gap passed | The table is back beside them |
+| Two tests of quotas | They ran only under the newest rules, so nothing tested how rules 5 free a quota | They run under both |
+| `TestShardsGoHomeAFewAtATime` | It demanded turns, which are [gone](checks-under-load.md). Its successor demands that no write waits for over a second | It stands |
+| The planted bug `extend-base` | It also removes the new check of epoch 0, so it is a little easier to notice | It stands |
+
+`rehearse upgrade` still starts from 63a61d31, so no test in CI runs this program beside ead48d02. That was rehearsed three times by hand under payments, once with kills, and with firms going back. Nothing was lost, torn or paid twice.

@@ -1,6 +1,7 @@
 package reference_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -13,9 +14,18 @@ import (
 
 var quotaOfOneMiB = charter.Change{Kind: charter.SetTerm, Name: "quota-mib", Term: "1"}
 
+// underEachQuota runs a test under the rules that free a quota by the shard's clock, and under those that free it by age.
+func underEachQuota(t *testing.T, test func(t *testing.T, rules int)) {
+	for _, rules := range []int{charter.FifthRules, reference.NewestRules} {
+		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) { test(t, rules) })
+	}
+}
+
 // K18. Two values of one key use it up.
-func TestAFirmThatHasUsedItsQuotaAddsNothing(t *testing.T) {
-	b, large := newestBank(t), strings.Repeat("v", 600<<10)
+func TestAFirmThatHasUsedItsQuotaAddsNothing(t *testing.T) { underEachQuota(t, useUpAQuota) }
+
+func useUpAQuota(t *testing.T, rules int) {
+	b, large := bankUnder(t, rules), strings.Repeat("v", 600<<10)
 	b.Amend(chartertest.Amended(b.Charter, quotaOfOneMiB))
 	own, other, key := referencetest.NewClient(founded, "c1", 0), referencetest.NewClient(founded, "c2", 0), on(0, "large")
 	pay := func(record string) *reference.Txn {
@@ -71,9 +81,11 @@ func TestFutileWritesLeaveOnlySoMuch(t *testing.T) {
 }
 
 // H3101, H3103. A firm's large record is deleted while the quota is lifted, or is from before the quota.
-func TestAQuotaCountsOnlyWhatAFirmHasAddedAndKeeps(t *testing.T) {
+func TestAQuotaCountsOnlyWhatAFirmHasAddedAndKeeps(t *testing.T) { underEachQuota(t, setAQuotaLate) }
+
+func setAQuotaLate(t *testing.T, rules int) {
 	for _, isLifted := range []bool{true, false} {
-		b, own, key := newestBank(t), referencetest.NewClient(founded, "c1", 0), on(0, "large")
+		b, own, key := bankUnder(t, rules), referencetest.NewClient(founded, "c1", 0), on(0, "large")
 		setQuota := func(mib string) {
 			b.Amend(chartertest.Amended(b.Charter, charter.Change{Kind: charter.SetTerm, Name: "quota-mib", Term: mib}))
 		}

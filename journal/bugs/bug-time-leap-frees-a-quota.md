@@ -8,6 +8,6 @@ Values expire by the shard's age, but their bytes were released by periods of th
 
 Counting the periods in age would not do. A shard stops aging once all has expired, so a firm at its quota would stay there for good.
 
-`TestAQuotaIsFreedWithItsValuesAndNotByALeap` and `TestSteadyReplacementsDoNotPileUpInAQuota` show it, and the script passes. Two older tests let two hours pass in one step, after which no value has expired yet. They now let them pass at the shard's own pace.
+`TestAQuotaIsFreedWithItsValuesAndNotByALeap` and `TestSteadyReplacementsDoNotPileUpInAQuota` show it, and the script passes. Two older tests let two hours pass in one step, after which no value has expired yet. They now let them pass at the shard's own pace, under rules 5 and 6 alike.
 
 The first version dated such a heap by the end of its period, at each look. A second model-run test found that after a change of term this lay months ahead, and the firm stayed at its quota (`longer-term-pins-a-quota`, `TestAQuotaFromRulesFiveIsFreedThoughTheTermsHaveGrown`).

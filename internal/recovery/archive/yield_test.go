@@ -43,6 +43,28 @@ func TestAFileIsSyncedPieceByPiece(t *testing.T) {
 	})
 }
 
+func TestTheArchiveYieldsOnlyIfItIsInTheServersWayAndCanCatchUp(t *testing.T) {
+	const fast, slow = slowSync / 2, 2 * slowSync
+	for name, c := range map[string]struct {
+		piece, server       time.Duration
+		canCatchUp, wantsTo bool
+	}{
+		"one full device":            {slow, slow, true, true},
+		"a slow device of its own":   {slow, fast, true, false},
+		"the server's disk is dying": {fast, slow, true, false},
+		"a gap is near":              {slow, slow, false, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			y, began := &yielder{mayRest: func() bool { return c.canCatchUp }}, time.Now()
+			y.serverSync.Store(int64(c.server))
+			y.afterPiece(c.piece)
+			if hasRested := time.Since(began) > 0; hasRested != c.wantsTo {
+				t.Errorf("%s: it has rested: %t", name, hasRested)
+			}
+		})
+	}
+}
+
 // A device takes bytes in the order of their syncs, at some MB a second. Each sync then takes a latency, for which no other waits.
 type device struct {
 	rate    float64
