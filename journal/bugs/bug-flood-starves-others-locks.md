@@ -4,7 +4,7 @@
 
 **Found by** an independent, model-run test, with the script `flood-starves-others-locks`.
 
-**How it shows.** One firm has 2,000 callers pay among its own accounts. The others' plain payments all succeed, but take 12 to 15 times as long. So a key that they all put serves 3 or 4 a second, and not 60. At ead48d02, 46 to 50% of the payments that need it failed, after 9.5 s. Since [each key has a door](bug-busy-key-refuses-late.md) 83% fail, three quarters of them at once. The key serves as many during the flood, but fewer are left waiting for its end.
+**How it shows.** One firm has 2,000 callers pay among its own accounts. The others' plain payments all succeed, but take 12 to 15 times as long. So a key that they all put serves 3 or 4 a second, and not 60. At ead48d02, 46 to 50% of the payments that need it failed, after 9.5 s. With [a door for each key](bug-busy-key-refuses-late.md), which was undone, 83% failed.
 
 **Cause.** A client may fill the servers until a step takes 250 ms, and every firm then has that delay. A guess: it arises in the processors' queues, where the firms' turns do not apply.
 

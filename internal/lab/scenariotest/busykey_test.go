@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
@@ -50,21 +52,23 @@ func (s *scene) offerLocking(rate float64, length time.Duration) (locking, plain
 	return locking, plain
 }
 
+func (s *scene) callUntil(c *session.Session, end time.Time, callers int, n *tally) {
+	var next func()
+	next = func() {
+		if s.Wall().Before(end) {
+			s.startCounted(c, lockingPayment, n, next)
+		}
+	}
+	for range callers {
+		next()
+	}
+}
+
 // keepLocking has callers that each wait for their answer. It returns how many they made in a second.
 func (s *scene) keepLocking(callers int, length time.Duration) (rate float64, n *tally) {
 	n = &tally{}
 	end := s.Wall().Add(length)
-	s.Do(alice, func(c *session.Session) {
-		var next func()
-		next = func() {
-			if s.Wall().Before(end) {
-				s.startCounted(c, lockingPayment, n, next)
-			}
-		}
-		for range callers {
-			next()
-		}
-	})
+	s.Do(alice, func(c *session.Session) { s.callUntil(c, end, callers, n) })
 	s.Wait(length)
 	rate = float64(n.made) / length.Seconds()
 	s.Wait(10 * second)
@@ -80,6 +84,8 @@ func playBusyKey(t *testing.T, script func(s *scene, capacity float64)) {
 }
 
 func TestTheExcessAtABusyKeyIsRefusedAtOnce(t *testing.T) {
+	knownbug.Open(t, "busy-key-refuses-late", "refuse the rest at once")
+	labtest.Thorough(t)
 	playBusyKey(t, func(s *scene, capacity float64) {
 		s.offerLocking(3*capacity, 10*second)
 		during, plain := s.offerLocking(3*capacity, 10*second)
@@ -103,6 +109,14 @@ func TestALongQueueAtAKeyIsNoOverload(t *testing.T) {
 	for name, load := range map[string]func(s *scene, capacity float64) *tally{
 		"callers that wait": func(s *scene, capacity float64) *tally {
 			_, n := s.keepLocking(int(2*capacity), 15*second)
+			return n
+		},
+		"a pool that grows": func(s *scene, capacity float64) *tally {
+			first, end := &tally{}, s.Wall().Add(20*second)
+			s.Do(alice, func(c *session.Session) { s.callUntil(c, end, int(1.5*capacity), first) })
+			s.Wait(6 * second)
+			_, n := s.keepLocking(int(1.5*capacity), 14*second)
+			n.refusedAtOnce, n.failedLate = n.refusedAtOnce+first.refusedAtOnce, n.failedLate+first.failedLate
 			return n
 		},
 		"a burst": func(s *scene, capacity float64) *tally {
