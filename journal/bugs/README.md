@@ -15,6 +15,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-forbidden-import-writes-half.md](bug-forbidden-import-writes-half.md): an import into a book wrote the payments without the accounts, and an `--out` replaced a private key.
 - [bug-backup-drops-the-salvage-file.md](bug-backup-drops-the-salvage-file.md): a backup left out the only copy of salvaged writes, and was labelled with an older format.
 - [bug-archive-without-its-mount.md](bug-archive-without-its-mount.md): a server whose archive's device was not mounted wrote to the root disk, with no warning.
+- [bug-two-days-do-not-rebuild.md](bug-two-days-do-not-rebuild.md): open; daily checkpoints build on earlier ones.
 - [bug-rebuild-since-drops-the-last-day.md](bug-rebuild-since-drops-the-last-day.md): a late `--since`, days in a second folder, or one wrong clock cost a rebuild its writes or histories.
 - [bug-renewals-use-up-the-quota.md](bug-renewals-use-up-the-quota.md): each renewal was a version, so idle locks used up a firm's quota and were lost.
 - [bug-evicted-disk-is-never-salvaged.md](bug-evicted-disk-is-never-salvaged.md): a late disk of an evicted server gave no salvage file, and no word.
@@ -370,6 +371,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-neighbour-blocks-a-revoke.md](bug-neighbour-blocks-a-revoke.md): a caller could put its key with another's lease, which its holder then could not revoke.
 - [bug-lock-outlives-its-lost-lease.md](bug-lock-outlives-its-lost-lease.md): one full lease stopped the search for keys whose leases a restore had lost.
 - [bug-lock-fails-but-stays-held.md](bug-lock-fails-but-stays-held.md): a Txn committed before it had room for its listing, and left a lock with no holder.
+- [bug-narrow-link-stops-some-shards.md](bug-narrow-link-stops-some-shards.md): open; most answers are quick, so the client's bound stays open.
 - [bug-narrow-gateway-collapses.md](bug-narrow-gateway-collapses.md): a gateway whose link was full served almost nothing.
 - [bug-starved-gateway-collapses.md](bug-starved-gateway-collapses.md): so did one that was short of processor time.
 - [bug-failover-fails-when-a-gateway-wakes.md](bug-failover-fails-when-a-gateway-wakes.md): a gateway that woke refused writes in words that no client repeats.

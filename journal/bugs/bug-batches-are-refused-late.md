@@ -16,3 +16,6 @@
 | Servers parse a stored transaction only once | 190 | 0.9 |
 
 **Not tried.** The door could count those that wait at the shards too. It must not then refuse everyone for one busy account.
+
+**Test.** `TestAnExcessOfBatchesIsRefusedPromptly` is marked as expected to fail. On simulated servers, at about 1.5 times the capacity, the median batch takes 6 s, and none is yet refused after 14 s. It passes without the shards' queues. Its batches have nine actions, and not 32 payments.
+At 2.3 times the capacity, two such runs also fell to 5 and 22 batches a second, where one without those queues made 63. That was not tried on real processes.

@@ -11,3 +11,5 @@
 **What failed.** A client's gate of 400 ms left 39% failing, and [rooms](../rooms-for-transactions.patch) 81%.
 
 **Not tried.** A server would have to bound the delay that one firm's work gives the others, and refuse that firm's excess.
+
+**Test.** `TestAFloodFailsNoOtherFirmsPaymentsThatNeedALock` is marked as expected to fail. On simulated servers, 300 callers of one firm raise the other's median to 7 s, and 15 of its 96 payments fail. It passes without the flood.

@@ -1,6 +1,6 @@
 # The repeat of a named batch paid what was called unpaid, after a grant
 
-> **Current.**
+> **Current.** Mended under rules 6, and open under rules 5.
 
 An independent, model-run test found it, by the script `named-batch-pays-after-a-grant`.
 
@@ -17,3 +17,4 @@ That is still open, and `TestAnotherBatchUnderOneIdempotencyKeyIsInvalid` is mar
 **Cost.** A named call claims for a payer whose payments the policy forbids, too. Under rules 6 a client can leave a memo on a shard where it has no right.
 
 **Test.** `TestTheRepeatOfANamedBatchPaysNothingAfterAGrant`, `TestTheRepeatOfANamedBatchPaysNothingThatAnotherPolicyForbade` and `TestABareClaimNeedsNoRightAndWaitsInNoQueue`.
+`TestUnderRules5TheRepeatOfANamedBatchPaysNothingAfterAGrant` is marked as expected to fail. It needs no proxy, only the caller's own repeat.

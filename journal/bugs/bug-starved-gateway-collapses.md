@@ -1,6 +1,6 @@
 # A gateway that was short of processor time served almost nothing, and did not recover
 
-> **Current.** The collapse is mended.
+> **Current.** The collapse is mended. The aim of serving 90% is still missed, and no test shows that.
 
 **Found by** a run on 240 servers. An independent, model-run test then showed it on four cores, with the script `starved-gateway-collapses`.
 
