@@ -21,6 +21,7 @@ import (
 	"quayside.example/ledgerwatch/internal/recovery/salvage"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/server/member"
+	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -562,20 +563,32 @@ func TestAServersNewKeyTakesOverItsBackupOrDisk(t *testing.T) {
 	s.expect("late", true)
 }
 
-// L626
+// L626. A copy's label has it refused at once. An older program's copy has an empty label, and only the disk's own checks guard that.
 func TestACopyThatHasLostBothMarksIsWholeOrFails(t *testing.T) {
 	s := newScene(t, 4, 4)
 	s.put("kept")
 	sound := filepath.Join(t.TempDir(), "copy")
 	m, err := backup.Take(t.Context(), s.DataDir(s.a), sound, 1<<30)
 	s.must(err)
+	describe := func(isLabelled bool, file string, damage func(string) error) (isWhole bool, err error) {
+		dir := t.TempDir()
+		s.must(errors.Join(os.CopyFS(dir, os.DirFS(sound)), damage(filepath.Join(dir, file))))
+		s.must(errors.Join(os.Remove(filepath.Join(dir, backup.ManifestFile)), os.RemoveAll(filepath.Join(dir, "0-backup"))))
+		if !isLabelled {
+			s.must(store.LabelCopy(dir, false))
+		}
+		shown, err := backup.Describe(dir, filepath.Join(t.TempDir(), "described"))
+		return err == nil && slices.Equal(shown.Shards[0].Receipt, m.Shards[0].Receipt), err
+	}
+	if isWhole, err := describe(false, "", func(string) error { return nil }); !isWhole {
+		t.Fatalf("even a sound copy with an empty label is not read whole, so damage would show nothing: %v", err)
+	}
 	for _, file := range m.Files {
 		for name, damage := range map[string]func(string) error{"missing": os.Remove, "cut": func(path string) error { return os.Truncate(path, file.Size/2) }} {
-			dir := t.TempDir()
-			s.must(errors.Join(os.CopyFS(dir, os.DirFS(sound)), damage(filepath.Join(dir, file.Name))))
-			s.must(errors.Join(os.Remove(filepath.Join(dir, backup.ManifestFile)), os.RemoveAll(filepath.Join(dir, "0-backup"))))
-			if shown, err := backup.Describe(dir, filepath.Join(t.TempDir(), "described")); err == nil && !slices.Equal(shown.Shards[0].Receipt, m.Shards[0].Receipt) {
-				t.Errorf("with %s %s, it passes for an older disk", file.Name, name)
+			for _, isLabelled := range []bool{true, false} {
+				if isWhole, err := describe(isLabelled, file.Name, damage); err == nil && !isWhole {
+					t.Errorf("with %s %s (labelled: %t), it passes for an older disk", file.Name, name, isLabelled)
+				}
 			}
 		}
 	}
