@@ -6,6 +6,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 ## Lost data (L)
 
 - [bug-restart-abandons-the-archive.md](bug-restart-abandons-the-archive.md): after a restart, a shard that ran no entry was never archived, and its copy was dropped.
+- [bug-doubtful-mark-blocks-a-salvage.md](bug-doubtful-mark-blocks-a-salvage.md): the mark of a doubtful write kept a later file from repeating it; without the mark, an older file can undo a delete (open).
 - [bug-second-salvage-undoes-a-transaction.md](bug-second-salvage-undoes-a-transaction.md): a key that salvage left to a person got no mark, so an older file brought it back.
 - [bug-backup-without-its-markers.md](bug-backup-without-its-markers.md): a backup without `backup.json` and `0-backup` passed for a disk, and was not checked.
 - [bug-flipped-bit-hides-in-many-receipts.md](bug-flipped-bit-hides-in-many-receipts.md): damage beyond the newest 256 MiB of kept receipts went unseen; the receipt is still lost.

@@ -8,8 +8,8 @@
 
 **Cause.** Only plain puts and deletes left [a mark](bug-second-salvage-undoes-a-delete.md).
 
-**Fix.** The verdicts "transaction", "add" and "doubtful" leave one too, if the key is unchanged since the base.
+**Fix.** The verdicts "transaction" and "add" leave one too, if the key is unchanged since the base. So did "doubtful", [which was wrong](bug-doubtful-mark-blocks-a-salvage.md).
 
-**Cost.** A read and a write for each such key. A later file that could have settled a doubtful write now gives "conflict". A client that may not write the key leaves no mark.
+**Cost.** A read and a write for each such key. A client that may not write the key leaves no mark.
 
 **Test.** `TestAnOlderSalvageFileUndoesNoTransaction`.

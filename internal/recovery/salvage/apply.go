@@ -52,7 +52,7 @@ func Apply(union *charter.Charter, files []*File, call Caller) (outcomes []Outco
 	all := lossesByKey(files)
 	for _, key := range slices.Sorted(maps.Keys(all)) {
 		outcome, err := settle(union, all[key], call)
-		if v := outcome.Verdict; err == nil && (v == Add || v == Transaction || v == Doubtful) {
+		if v := outcome.Verdict; err == nil && (v == Add || v == Transaction) {
 			err = leaveToPerson(union, all[key], call)
 		}
 		if isRefusal(err) {
@@ -109,6 +109,7 @@ func settle(union *charter.Charter, losses []loss, call Caller) (Outcome, error)
 
 // leaveToPerson marks a key whose lost writes no program repeats. The person may find it right as it is, and write nothing.
 // A client that may not write the key can leave no mark, and its verdict stands.
+// A doubtful write gets no mark, since that would also stop a later file which shows that the write applied.
 func leaveToPerson(union *charter.Charter, losses []loss, call Caller) error {
 	last := losses[len(losses)-1]
 	now, _, err := read(last.Request.Key, call)

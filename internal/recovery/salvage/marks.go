@@ -13,7 +13,7 @@ import (
 // began, as when a record is made and deleted. There is then nothing to write, and the key looks untouched since the base.
 // A file that ends sooner would bring the record back. So such a key gets a mark: an empty record beside it, under the same access rule,
 // which listings and watches leave out. It names the era of the lost write, since a later restore may lose other writes of the key.
-// A key that is left to a person gets one too.
+// A key with a lost transaction or add, which is left to a person, gets one too.
 
 func markKey(key []byte, era int) []byte {
 	return export.BookkeepingKey(key, fmt.Appendf(nil, "salvaged %d", era))
