@@ -66,5 +66,5 @@ Behind a proxy, a batch says `short` or `denied` only once no other copy of the 
 It costs a call behind nginx one more round trip to one shard for each payer, and another if any payment is short or denied. So it does a call with an idempotency key. Other calls pay nothing.
 While one of a payer's payments is refused or in doubt, such a call says `unknown` for its short ones too.
 
-**Still open.** A 403 leaves no idempotency record. So a late copy of a transaction that nginx has repeated can apply if an amendment grants the missing right meanwhile. Under rules 5 the same goes for [a batch whose firm has no right to a payer's first record](bugs/bug-named-batch-pays-after-a-grant.md).
+**Still open.** A 403 leaves no idempotency record. So a late copy of a transaction that nginx has repeated can apply if an amendment grants the missing right meanwhile. Under rules 5 the same goes for [a batch whose firm has no right to a payer's first record](bugs/bug-named-batch-pays-after-a-grant.md). Such a batch can also pay [when it is repeated across the switch](bugs/bug-named-batch-pays-after-the-switch.md).
 A gateway's own policy denies a repeat with no look at it if the caller may not read its record, and through etcd's API always.

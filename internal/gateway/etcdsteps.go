@@ -109,7 +109,7 @@ func (r *rpc) transactInSteps(q *pb.TxnRequest, reply func(*pb.TxnResponse) prot
 			return p.attempt(ctx, q)
 		})
 		if err != nil {
-			return nil, err
+			return nil, r.confirmDenial(ctx, q, err)
 		}
 		response, err := p.respond(ctx)
 		switch {
@@ -118,7 +118,7 @@ func (r *rpc) transactInSteps(q *pb.TxnRequest, reply func(*pb.TxnResponse) prot
 		case p.txn.Writes():
 			return nil, Unknown.Because("outcome unknown only in part: the Txn has applied at revision %d, but its ranges could not be read (%v)", p.revision, err)
 		}
-		return nil, err
+		return nil, r.confirmDenial(ctx, q, err)
 	})
 }
 

@@ -1,9 +1,13 @@
 package gateway
 
 import (
+	"context"
+	"errors"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/session"
 )
 
 // checkUntaken holds the branch that a plan passes over against the charter, since no shard will see it. Otherwise a mistake there would show only on the day when it is taken.
@@ -14,17 +18,39 @@ func (p *plan) checkUntaken(q *pb.TxnRequest) error {
 	if untaken.Forbidden(union, p.self.ID) == nil && untaken.BreaksBooks(union, p.self.ID) == nil {
 		return nil
 	}
+	whole := outlineOf(q)
+	mayBeARepeat := len(whole.Records()) > 0 && p.succeeded == (whole.RepeatBranch() == client.Then)
+	if mayBeARepeat && whole.WasEverAllowed(union, p.self.ID) {
+		return nil
+	}
+	return client.ErrDenied
+}
+
+// confirmDenial lets the denial of a Txn in steps stand only if one that went whole would be denied too: its records must be seen to be absent.
+// It writes nothing. Other errors pass through.
+func (r *rpc) confirmDenial(ctx context.Context, q *pb.TxnRequest, err error) error {
+	if explainSteps(r.OnlyReads, err).Outcome != Denied {
+		return err
+	}
+	whole := outlineOf(q)
+	if len(whole.Records()) == 0 || !whole.WasEverAllowed(r.charter(), r.self.ID) {
+		return err
+	}
+	if _, verdict := r.client.Txn(ctx, session.Barred(whole)); errors.Is(verdict, client.ErrDenied) {
+		return err
+	}
+	return Unknown.Because("outcome unknown (this copy was denied and has done nothing, but an earlier one may have happened: have its record read by a firm that may)")
+}
+
+// outlineOf returns a Txn without its leases and ranges.
+func outlineOf(q *pb.TxnRequest) client.Txn {
 	whole := client.Txn{Then: actionsOnSingleKeys(q.Success), Else: actionsOnSingleKeys(q.Failure)}
 	for _, c := range q.Compare {
 		if compare, _ := parseCompare(c); c.Target != pb.Compare_LEASE {
 			whole.If = append(whole.If, compare)
 		}
 	}
-	mayBeARepeat := len(whole.Records()) > 0 && p.succeeded == (whole.RepeatBranch() == client.Then)
-	if mayBeARepeat && whole.WasEverAllowed(union, p.self.ID) {
-		return nil
-	}
-	return client.ErrDenied
+	return whole
 }
 
 // actionsOnSingleKeys leaves out ranges, as the rights that they need depend on which keys exist.
