@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"quayside.example/ledgerwatch/reference"
 )
 
 // An attempt that asks all its shards at once holds some keys while it waits for others. Among many rivals most such attempts
@@ -58,6 +60,37 @@ func (p *participant) noteContention(now time.Duration) {
 	}
 }
 
+// keysNeededAlone yields those that the first branch puts or deletes.
+func (t *coordinator) keysNeededAlone(yield func([]byte) bool) {
+	for i := range t.txn.Then {
+		if a := &t.txn.Then[i]; (a.Kind == reference.Put || a.Kind == reference.Delete) && !yield(a.Key) {
+			return
+		}
+	}
+}
+
+// joinRivals counts a transaction at the keys that it needs alone, through all its attempts.
+func (t *coordinator) joinRivals() {
+	if t.s.txns.rivals == nil {
+		t.s.txns.rivals = map[string]int{}
+	}
+	rivals, done := t.s.txns.rivals, t.done
+	var keys []string
+	for key := range t.keysNeededAlone {
+		keys = append(keys, string(key))
+		rivals[keys[len(keys)-1]]++
+	}
+	t.done = func(r *TxnResult, err error) {
+		for _, key := range keys {
+			if rivals[key]--; rivals[key] == 0 {
+				delete(rivals, key)
+			}
+		}
+		t.done = done // so that it leaves only once
+		done(r, err)
+	}
+}
+
 // planTurns chooses the shards that vote one after another, before all the others are asked.
 //
 // The first of them decides, unless consents name the decider. It is locked for longest, and a decider is released a round before the others.
@@ -65,10 +98,16 @@ func (a *txnAttempt) planTurns(now time.Duration) {
 	if len(a.parts) == 1 {
 		return
 	}
-	if a.isStuck(now) {
+	contended, areTooMany := a.contendedParts(now)
+	switch busiest := a.busiestPart(); {
+	case busiest != nil && !areTooMany: // or else it would wait in one long queue, and then in all the others
+		a.turns = []*participant{busiest}
+	case a.isStuck(now):
 		a.turns = []*participant{a.partOn(a.blockedAt.id)}
-	} else if a.turns = a.contendedParts(now); len(a.turns) > 1 {
-		a.turns = a.turns[:len(a.turns)-1] // the last goes with the others, which saves a round
+	case len(contended) > 1:
+		a.turns = contended[:len(contended)-1] // the last goes with the others, which saves a round
+	default:
+		a.turns = contended
 	}
 	if len(a.turns) == 0 || len(a.body.Consents) > 0 {
 		return
@@ -81,6 +120,28 @@ func (a *txnAttempt) planTurns(now time.Duration) {
 	}
 }
 
+// busiestPart returns the shard of the key that most of the session's transactions need alone, or nil if this one has no rival for any.
+// Among equals it is the lowest. Plain payments keep to the common order.
+//
+// Rivals that share many keys so queue at one shard, and hold nothing meanwhile. Where each was last blocked is a matter of chance:
+// they would begin at different shards, and abort each other at every attempt (journal/bugs/bug-rivals-begin-at-different-shards.md).
+func (a *txnAttempt) busiestPart() (busiest *participant) {
+	if len(a.body.Actions) <= plainActions {
+		return nil
+	}
+	most := 2
+	for key := range a.keysNeededAlone {
+		rivals := a.s.txns.rivals[string(key)]
+		if rivals < most {
+			continue
+		}
+		if p := a.partOn(a.s.charter().ShardOf(key)); busiest == nil || rivals > most || p.shard.id < busiest.shard.id {
+			most, busiest = rivals, p
+		}
+	}
+	return busiest
+}
+
 // isStuck reports whether an attempt goes first to where the last was blocked, so that it holds nothing in that long queue.
 // It is old enough by then to have the holders of its other keys give way. Plain payments keep to the common order, as they would deadlock with each other.
 func (a *txnAttempt) isStuck(now time.Duration) bool {
@@ -88,17 +149,17 @@ func (a *txnAttempt) isStuck(now time.Duration) bool {
 }
 
 // contendedParts returns those with contended keys, in ascending order, unless the keys are too many.
-func (a *txnAttempt) contendedParts(now time.Duration) (parts []*participant) {
+func (a *txnAttempt) contendedParts(now time.Duration) (parts []*participant, areTooMany bool) {
 	var keys []string
 	for key := range a.txn.Keys {
 		if !a.s.txns.contended.has(key, now) || slices.Contains(keys, string(key)) {
 			continue
 		}
 		if keys = append(keys, string(key)); len(keys) > mostContended {
-			return nil
+			return nil, true
 		}
 		parts = append(parts, a.partOn(a.s.charter().ShardOf(key)))
 	}
 	slices.SortFunc(parts, func(p, q *participant) int { return cmp.Compare(p.shard.id, q.shard.id) })
-	return slices.Compact(parts)
+	return slices.Compact(parts), false
 }
