@@ -34,6 +34,7 @@ That one had them all aborted at once, and they all came straight back. The work
 - **A holder has eight rounds to finish** before it gives way to an older waiter. It gives way at once only to a wide one, or one that is two graces older.
 - **Only wide attempts keep their places** when they are aborted.
 - **After a second, a transaction that is larger than a plain payment goes first to where it was last blocked.** So it holds no account while it is in a long queue for a shared key.
+  One that has rivals in its own session now [goes first to their busiest key](bugs/bug-rivals-begin-at-different-shards.md) instead.
 - A wide transaction's bonus is 3 s in place of 6, and a spent allowance no longer changes the order of wide rivals. A client's estimate of the latency leaves out waits for locks.
 
 Rules 5 did not change, and the allowances are charged as before.

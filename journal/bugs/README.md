@@ -356,6 +356,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-txns-with-one-lease-go-one-by-one.md](bug-txns-with-one-lease-go-one-by-one.md): Txns that wrote nothing, or waited for a stopped shard, held up the others.
 - [bug-payments-overload-collapses.md](bug-payments-overload-collapses.md): starved servers replaced each other, until almost no payment was made.
 - [bug-busy-key-refuses-late.md](bug-busy-key-refuses-late.md): open; nothing bounds the queue for one key's lock.
+- [bug-busy-key-refuses-late.md](bug-busy-key-refuses-late.md): nothing bounded the queue for one key's lock.
+- [bug-rivals-begin-at-different-shards.md](bug-rivals-begin-at-different-shards.md): transactions that shared many keys aborted each other until their time ran out.
 - [bug-flood-starves-others-locks.md](bug-flood-starves-others-locks.md): open; a flood's delay lowers what a shared key can serve.
 - [bug-batches-are-refused-late.md](bug-batches-are-refused-late.md): open; the gate's door does not see the shards' queues.
 - [bug-equal-stalls-move-seats.md](bug-equal-stalls-move-seats.md): chance made one of many equal servers seem slow.
