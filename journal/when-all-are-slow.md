@@ -8,7 +8,7 @@ Three long stalls in four seconds cost a server its seats. Where all stall, chan
 
 ## The rule
 
-Each server keeps [a mean](../internal/server/policy/stutter.go) of how late each peer is, over about 15 s. A peer stutters only if its mean is also three times what is common. *Common* is what over a third of the servers have reached, three at least, and two firms. So one firm cannot excuse anybody, however many servers it has.
+Each server keeps [a mean](../internal/server/policy/stutter.go) of how late each peer is, over about 15 s. A peer stutters only if its mean is also three times what is common. *Common* is what over a third of the servers have reached, three at least, and two firms. Those are two firms besides the peer itself, so one firm cannot excuse anybody, however many servers it has. In place of the mean, it is enough that the peer has been late three times as often as is common: [the mean alone excused too much](bugs/bug-lone-stalls-excuse-a-slow-server.md).
 
 Lateness of up to 25 ms counts as none. In a calm union the common mean is therefore zero, and a slow server goes as soon as before.
 

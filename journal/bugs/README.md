@@ -361,6 +361,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-flood-starves-others-locks.md](bug-flood-starves-others-locks.md): open; a flood's delay lowers what a shared key can serve.
 - [bug-batches-are-refused-late.md](bug-batches-are-refused-late.md): open; the gate's door does not see the shards' queues.
 - [bug-equal-stalls-move-seats.md](bug-equal-stalls-move-seats.md): chance made one of many equal servers seem slow.
+- [bug-lone-stalls-excuse-a-slow-server.md](bug-lone-stalls-excuse-a-slow-server.md): rare stalls of others, or one firm's word, kept a slow server in its seats.
 - [bug-crashed-server-stays-out-for-minutes.md](bug-crashed-server-stays-out-for-minutes.md): its wait doubled up to 512 s.
 - [bug-slow-council-syncs-stall-failover.md](bug-slow-council-syncs-stall-failover.md): with slow syncs at the councillors, a failover took 7.5 to 25 s.
 - [bug-leased-put-needs-a-stamp-key.md](bug-leased-put-needs-a-stamp-key.md): a put with a lease got a key that the access rules hid.

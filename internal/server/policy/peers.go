@@ -21,8 +21,7 @@ type Peers struct {
 	stall        time.Duration // the longest recent wait that two firms have each caused
 	queue        time.Duration // see queues.go
 	late         time.Duration // the longest recent time between two ticks
-	commonStalls time.Duration // see stutter.go
-	change       time.Duration // likewise
+	change       time.Duration // see stutter.go
 	hasNews      bool
 }
 

@@ -1,18 +1,16 @@
 package policy
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // A server stutters if it keeps falling behind while most others do not. Each time that it does is a stall, however long:
 // a ping that comes late, or its own word that a sync was slow or that its process has stood still. Stalls add up, and drain away with time.
 // So one or two cost nothing, and a third soon after costs the server its seats. All this is seen as well while it has none, so it stays out until it is well.
 //
 // Where all are slow, as in an overload, chance gives some server three such stalls all the time. To replace it gains nothing, and the work makes
-// the others later. So it must also have been far later than is common, on average over a time in which chance evens out (journal/slow-machines.md).
+// the others later. So it must also have been far later than is common, or late far more often, over a time in which chance evens out (journal/when-all-are-slow.md).
 //
-// Attack: a rogue lies about its own stalls. Defence: it is then replaced, or is judged by its pings and its lag. It takes two firms to excuse anybody else.
+// Attack: a rogue lies about its own stalls. Defence: it is then replaced, or is judged by its pings and its lag. To excuse anybody else it takes
+// the servers of two firms, besides the one that is excused.
 
 // stalls is what a server knows of one peer's.
 type stalls struct {
@@ -21,24 +19,47 @@ type stalls struct {
 	sum      time.Duration // [stallCounts] for each, less the time since
 	quietTo  time.Duration // until then its word is taken to be of a stall that has been counted
 	mean     time.Duration // of the greater of late and admitted, over about [meanLasts]
-	isWorse  bool          // its mean is far above what is common
+	often    time.Duration // [stallCounts] for each delay that was more than jitter, which fades over about [meanLasts]
+	toldTo   time.Duration // as quietTo, for those delays
+	common   time.Duration // the sum that is common
+	isWorse  bool          // it has been far later than is common, or late far more often
 }
+
+// isJitter reports whether a delay is one that a calm union has too. Those delay no verdict.
+func isJitter(delay time.Duration) bool { return timesLate*delay <= leastLate }
 
 func (s *stalls) fade(passed time.Duration) {
 	s.late, s.admitted, s.sum = faded(s.late, passed, lateLasts), faded(s.admitted, passed, lateLasts), max(s.sum-passed, 0)
 	level := max(s.late, s.admitted)
-	if timesLate*level <= leastLate { // so the jitter of a calm union delays no verdict
+	if isJitter(level) {
 		level = 0
 	}
-	s.mean = level + faded(s.mean-level, passed, meanLasts)
+	s.mean, s.often = level+faded(s.mean-level, passed, meanLasts), faded(s.often, passed, meanLasts)
 }
 
 // compareStalls finds what is common, and which servers are worse. Half does for one that stutters already, as in [Peer.standsOut].
+//
+// The mean alone will not do: a few rare long stalls raise it to a level that short ones never reach, however many they are.
 func (ps *Peers) compareStalls() {
-	ps.commonStalls = ps.common(func(p *Peer) time.Duration { return p.stalls.sum })
-	bar := timesLate * ps.reachedBy(max(ps.overAThird(), leastAlike), func(p *Peer) time.Duration { return p.stalls.mean })
+	sums := ps.rank(func(p *Peer) time.Duration { return p.stalls.sum })
+	means := ps.rank(func(p *Peer) time.Duration { return p.stalls.mean })
+	oftens := ps.rank(func(p *Peer) time.Duration { return p.stalls.often })
+	alike := max(ps.overAThird(), leastAlike)
 	for _, p := range ps.all {
-		p.stalls.isWorse = p.stalls.mean >= bar || p.Stutters() && p.stalls.mean >= bar/2
+		s := &p.stalls
+		s.common = sums.reachedBy(ps.overAThird(), p)
+		meanBar, oftenBar := timesLate*means.reachedBy(alike, p), timesLate*oftens.reachedBy(alike, p)+byChance*stallCounts
+		if p.Stutters() {
+			meanBar, oftenBar = meanBar/2, oftenBar/2
+		}
+		s.isWorse = s.mean >= meanBar || s.often >= oftenBar
+	}
+}
+
+// wasDelayed notes a delay, whether or not that stands out. It counts so many times.
+func (s *stalls) wasDelayed(now, by time.Duration, times int) {
+	if !isJitter(by) {
+		s.often, s.toldTo = s.often+time.Duration(times)*stallCounts, now+admitsWithin
 	}
 }
 
@@ -51,6 +72,11 @@ func (p *Peer) pingWasLate(now, by time.Duration) {
 	if !p.peers.HasPaused() && p.peers.Waited(p.heard, now) > 0 && p.standsOut(by, func(q *Peer) time.Duration { return max(q.stalls.late, q.stalls.admitted) }) {
 		p.stalls.count(now)
 	}
+	times := 1
+	if by < PingEvery { // seldom pings miss most short delays, and nobody admits those
+		times += int(p.respite / PingEvery)
+	}
+	p.stalls.wasDelayed(now, by, times)
 	p.stalls.late = max(p.stalls.late, min(by, leastTimeout))
 }
 
@@ -58,6 +84,9 @@ func (p *Peer) pingWasLate(now, by time.Duration) {
 func (p *Peer) Admits(now, stall time.Duration) {
 	if now >= p.stalls.quietTo && p.standsOut(stall, func(q *Peer) time.Duration { return q.stalls.admitted }) {
 		p.stalls.count(now)
+	}
+	if now >= p.stalls.toldTo {
+		p.stalls.wasDelayed(now, stall, 1)
 	}
 	p.stalls.admitted = max(p.stalls.admitted, min(stall, leastTimeout))
 }
@@ -76,38 +105,16 @@ func (p *Peer) standsOut(delay time.Duration, of func(*Peer) time.Duration) bool
 	if delay <= leastLate {
 		return false
 	}
-	usual := max(timesLate*p.peers.common(of), p.peers.change/stallsInChange)
+	usual := max(timesLate*p.peers.rank(of).reachedBy(p.peers.overAThird(), p), p.peers.change/stallsInChange)
 	return delay > usual || p.Stutters() && delay > usual/2
 }
 
-// common returns what over a third of the servers have reached, among them those of two firms. So a few slow machines do not pass for an overload.
-func (ps *Peers) common(of func(*Peer) time.Duration) time.Duration {
-	return ps.reachedBy(ps.overAThird(), of)
-}
-
-func (ps *Peers) overAThird() int { return len(ps.all)/3 + 1 }
-
-// reachedBy returns what so many servers have reached, among them those of two firms.
-func (ps *Peers) reachedBy(servers int, of func(*Peer) time.Duration) time.Duration {
-	all := make([]time.Duration, 0, 32)
-	for _, p := range ps.all {
-		if d := of(p); d > 0 {
-			all = append(all, d)
-		}
-	}
-	if len(all) < servers {
-		return 0
-	}
-	slices.Sort(all)
-	return min(all[len(all)-servers], ps.ofTwoFirms(of))
-}
-
-// Stutters reports whether it has lately had over two stalls more than is common, and has been far later on average.
+// Stutters reports whether it has lately had over two stalls more than is common, and has been far worse over a longer time.
 func (p *Peer) Stutters() bool { return p.isAhead(2 * stallCounts) }
 
 // BeginsToStutter reports whether it has had over one more.
 func (p *Peer) BeginsToStutter() bool { return p.isAhead(stallCounts) }
 
 func (p *Peer) isAhead(by time.Duration) bool {
-	return p.stalls.isWorse && p.stalls.sum-p.peers.commonStalls > by
+	return p.stalls.isWorse && p.stalls.sum-p.stalls.common > by
 }

@@ -87,3 +87,93 @@ func TestOneFirmCannotMakeSlownessSeemCommon(t *testing.T) {
 		t.Error("its servers do not stutter, or another does")
 	}
 }
+
+// The seventh of a server's peers stands still for 120 ms in each 300, from some time on. Others must not excuse it.
+func TestAServerThatKeepsStallingStuttersSoonBesideLoneStallsAndLies(t *testing.T) {
+	const ms, slow, begins, apart = time.Millisecond, 6, 40 * time.Second, 3300 * time.Millisecond
+	lone := func(ids ...charter.ID) func(charter.ID, time.Duration) bool {
+		return func(id charter.ID, now time.Duration) bool {
+			i := slices.Index(ids, id)
+			return i >= 0 && (now+time.Duration(i)*apart)%(time.Duration(len(ids))*apart) < 400*ms
+		}
+	}
+	for name, c := range map[string]struct {
+		firms   charter.ID
+		isStill func(id charter.ID, now time.Duration) bool
+		claim   time.Duration // of firm 0, at each ping
+	}{
+		"lone stalls at three firms": {8, lone(0, 1, 2), 0},
+		"lone stalls at all":         {8, lone(0, 1, 2, 3, 4, 5), 0},
+		"lone stalls at one firm":    {4, lone(0, 4), 0},
+		"three stood still once": {8, func(id charter.ID, now time.Duration) bool {
+			return id < 3 && (begins-4*time.Second-now).Abs() < 350*ms
+		}, 0},
+		"one firm claims stalls":  {4, lone(), 500 * ms},
+		"one firm keeps stalling": {4, func(id charter.ID, now time.Duration) bool { return id%4 == 0 && now%(500*ms) < 400*ms }, 0},
+	} {
+		ps := policy.Peers{FirmOf: func(id charter.ID) charter.Firm { return charter.Firm(id % c.firms) }}
+		var pingAt, stood [slow + 1]time.Duration
+		var excused time.Duration
+		for now := 10 * ms; now < begins+time.Minute; now += 10 * ms {
+			ps.Tick(now)
+			for id := range charter.ID(slow + 1) {
+				p := ps.Watch(id, now)
+				if c.isStill(id, now) || id == slow && now >= begins && (now-begins)%(300*ms) < 120*ms {
+					stood[id] += 10 * ms
+				} else if now >= pingAt[id] {
+					if id%c.firms == 0 {
+						stood[id] = max(stood[id], c.claim)
+					}
+					p.Pinged(now, chain.Incarnation{}, false)
+					p.Admits(now, stood[id])
+					pingAt[id], stood[id] = now+policy.PingEvery, 0
+				}
+			}
+			if !ps.Watch(slow, now).Stutters() {
+				excused = now - begins
+			}
+			if ps.Watch(1, now).Stutters() {
+				t.Fatalf("%s: a server with no more than lone stalls stutters at %v", name, now)
+			}
+		}
+		if excused > 3*time.Second {
+			t.Errorf("%s: it is still excused after %v", name, excused)
+		}
+	}
+}
+
+// All are starved alike, but three in four ping seldom, and so have fewer pings to be late with.
+func TestAServerIsNotWorseForPingingMoreOften(t *testing.T) {
+	const step, warmUp, length = 10 * time.Millisecond, 15 * time.Second, 5 * time.Minute
+	ps, draw := policy.Peers{FirmOf: firmOf}, rand.New(rand.NewPCG(1, 0))
+	var pingAt, stood, stuttered [32]time.Duration
+	var turns [32]int
+	for now := step; now < warmUp+length; now += step {
+		ps.Tick(now)
+		for id := range charter.ID(len(pingAt)) {
+			p := ps.Watch(id, now)
+			if now >= pingAt[id] {
+				isRound := turns[id]%int(policy.SeldomEvery/policy.PingEvery) == 0
+				if id < 8 || isRound {
+					p.Pinged(now, chain.Incarnation{}, false)
+				}
+				if isRound {
+					if p.Admits(now, stood[id]); id >= 8 {
+						p.PingsSeldom()
+					}
+					stood[id] = 0
+				}
+				still := nowAndThen(id, draw)
+				stood[id] += still
+				turns[id]++
+				pingAt[id] = (now + still).Truncate(policy.PingEvery) + policy.PingEvery + time.Duration(draw.ExpFloat64()*float64(30*time.Millisecond))
+			}
+			if now >= warmUp && p.Stutters() {
+				stuttered[id] += step
+			}
+		}
+	}
+	if slices.Max(stuttered[:]) > length/50 {
+		t.Errorf("they stutter for so long: %v", stuttered)
+	}
+}

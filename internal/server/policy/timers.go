@@ -47,6 +47,8 @@ const (
 	// Stalls are a ground only against a server that has been timesLate as late as is common, on average over about meanLasts.
 	// It takes leastAlike servers to make that common. With two, one that has just recovered would excuse the next in a small union.
 	meanLasts, leastAlike = 15 * time.Second, 3
+	// Or against one that has been late timesLate as often in that time, and byChance times more, since small counts prove little.
+	byChance = 2
 	// A stall takes stallCounts to drain away, and all together mostStalls (journal/slow-machines.md).
 	stallCounts, mostStalls = 4 * time.Second, 13 * time.Second
 	// A delay is no stall unless stallsInChange of them take as long as a change of epoch. That is an average of
