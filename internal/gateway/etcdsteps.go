@@ -147,6 +147,9 @@ func (p *plan) attempt(ctx context.Context, q *pb.TxnRequest) (isDone bool, err 
 		return false, err
 	}
 	p.branch = branchOf(q, p.succeeded)
+	if err := p.tryListings(); err != nil {
+		return false, err
+	}
 	if i := slices.IndexFunc(p.branch, func(op *pb.RequestOp) bool { return op.GetRequestPut().GetLease() != 0 }); i >= 0 {
 		endTurn, err := p.leaseTurns.Await(ctx, p.branch[i].GetRequestPut().Lease)
 		if err != nil {
@@ -158,7 +161,7 @@ func (p *plan) attempt(ctx context.Context, q *pb.TxnRequest) (isDone bool, err 
 	if err := p.draft(ctx, judged); err != nil {
 		return false, err
 	}
-	if err := p.prepareListings(ctx); err != nil {
+	if err := p.claimListingRoom(ctx); err != nil {
 		return false, err
 	}
 	spans := deletedSpans(p.branch)
@@ -173,20 +176,33 @@ func (p *plan) attempt(ctx context.Context, q *pb.TxnRequest) (isDone bool, err 
 	return isDone, err
 }
 
-// prepareListings makes sure of what it can, before a branch that writes may commit. If its ranges could not be read afterwards,
-// its caller would hear of a failure, and never release the lock that it had taken.
-func (p *plan) prepareListings(ctx context.Context) error {
-	gets := slices.DeleteFunc(slices.Clone(p.branch), func(op *pb.RequestOp) bool { return !isListed(op.GetRequestRange()) })
-	if len(gets) == 0 || !writesIn(p.branch, reference.Span{To: reference.EndOfKeys}) {
+// listingsAfterWrites returns the ranges that a branch which writes must read once it has committed.
+// If that failed, its caller would hear of a failure, and never release the lock that it had taken.
+func (p *plan) listingsAfterWrites() []*pb.RequestOp {
+	if !writesIn(p.branch, reference.Span{To: reference.EndOfKeys}) {
 		return nil
 	}
+	return slices.DeleteFunc(slices.Clone(p.branch), func(op *pb.RequestOp) bool { return !isListed(op.GetRequestRange()) })
+}
+
+// tryListings reads those ranges beforehand while some shard seems stopped. That may take long, so the Txn holds nothing else meanwhile.
+func (p *plan) tryListings() error {
 	p.room.Release() // that of an earlier attempt
+	gets := p.listingsAfterWrites()
 	for i := 0; i < len(gets) && !p.lookout.allServe(); i++ {
 		get := gets[i].GetRequestRange()
 		_, problem := p.gather(&pb.RangeRequest{Key: get.Key, RangeEnd: get.RangeEnd, KeysOnly: true, Limit: 1})
 		if problem != nil && problem.Outcome == Refused && !errors.Is(problem, front.ErrCrowded) {
 			return problem
 		}
+	}
+	return nil
+}
+
+// claimListingRoom waits for the memory that those ranges will need.
+func (p *plan) claimListingRoom(ctx context.Context) error {
+	if len(p.listingsAfterWrites()) == 0 {
+		return nil
 	}
 	if lease.Retry(ctx, func() (bool, error) { return p.Gone() || p.room.Resize(4*listingBytes), nil }) != nil {
 		return front.ErrCrowded

@@ -53,3 +53,6 @@ func (g *Gateway) Usage() share.Usage { return g.doors.Usage() }
 
 // ExplainSteps returns the problem of a call in steps, which may write, for an error that is not etcd's.
 func ExplainSteps(err error) *Problem { return explainSteps(false, err) }
+
+// AllServe reports whether every shard seems to.
+func (g *Gateway) AllServe() bool { return g.lookout.allServe() }

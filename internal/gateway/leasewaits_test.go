@@ -3,6 +3,8 @@ package gateway_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -84,5 +86,48 @@ func TestAskingForTheTimeToLiveTakesAWriteASecondAtMost(t *testing.T) {
 	}
 	if most := 1 + int64(time.Since(began)/time.Second); writes.Load() > most {
 		t.Errorf("that took %d writes, where %d would do", writes.Load(), most)
+	}
+}
+
+// The locks' listings are lost, as at a stopped shard. Until all have been asked for, none may have begun on its lease, which takes the turn.
+func TestLocksThatWaitForAStoppedShardTakeNoTurn(t *testing.T) {
+	t.Parallel()
+	const locks = 20
+	u, g := serving(t, 1)
+	c := dial(t, g, nil)
+	id := must(c.Grant(t.Context(), anHour)).ID
+	eventually(t, "the shard seems to serve", g.AllServe)
+	var asked sync.Map
+	var count atomic.Int64
+	var isEarly atomic.Bool
+	u.Lose(func(_ string, f frame.Frame) bool {
+		switch f := f.(type) {
+		case *frame.StatusAsk: // so that the shard seems stopped
+			return true
+		case *frame.Requests:
+			isOfRoll := func(c frame.Call) bool { return bytes.Contains(c.Request.Key, []byte("keys/")) }
+			if count.Load() < locks && slices.ContainsFunc(f.Calls, isOfRoll) {
+				isEarly.Store(true)
+			}
+		case *frame.ClaimsAsk:
+			if from := f.Query.Spans[0].From; strings.HasPrefix(from, "lock") {
+				if _, isKnown := asked.LoadOrStore(from, true); !isKnown {
+					count.Add(1)
+				}
+				return count.Load() < locks
+			}
+		}
+		return false
+	})
+	eventually(t, "the shard seems stopped", func() bool { return !g.AllServe() })
+	var callers sync.WaitGroup
+	for i := range locks {
+		callers.Go(func() {
+			name := fmt.Sprint("lock", i, "/")
+			_, _ = c.Txn(t.Context()).Then(etcd.OpPut(name+"me", "", etcd.WithLease(id)), etcd.OpGet(name, etcd.WithFirstCreate()...)).Commit()
+		})
+	}
+	if callers.Wait(); count.Load() < locks || isEarly.Load() {
+		t.Errorf("%d of %d locks have tried their listings, and that one had begun on its lease before is %t", count.Load(), locks, isEarly.Load())
 	}
 }

@@ -14,3 +14,5 @@ Judging heads in the lane would have covered only a connection's first such requ
 **Cost.** Those connections' heads are searched for ends of lines. At first their bodies were too, so a value that quoted a faulty head was refused (`stored-http-head-is-refused`, `TestAValueThatQuotesAFaultyHeadIsNoFault`).
 
 **Test.** `TestARequestWithTwoFramingsIsRefusedAndEndsItsConnection`.
+
+Passing over bodies then let a quoted length hide a later head, once a chunk's line was too long to read (`quoted-head-hides-two-framings`). After any length that it cannot read, and after a trailer, the connection now passes over nothing (`TestNoQuotedLengthHidesAFaultyHead`). A chunked request is still refused if one of its headers ends in ` HTTP/1.0`.

@@ -12,3 +12,5 @@ Both took something scarce for a branch that had not been picked. An attempt now
 A lock with no tag needs every shard, so while one is stopped its try still holds a listing's room, as any listing does.
 
 `TestATxnTakesNoTurnOrRoomUntilItKnowsThatItWrites` shows both. The scripts pass, with 0.2 s for the claims and 401 locks.
+
+That mend first took the turn before it tried the listing. A further model-run test found that locks which waited for a stopped shard then kept their lease's other puts waiting (`refused-locks-starve-their-lease`). The listing is now tried first, while the Txn holds nothing (`TestLocksThatWaitForAStoppedShardTakeNoTurn`).

@@ -26,3 +26,17 @@ func TestAValueThatQuotesAFaultyHeadIsNoFault(t *testing.T) {
 		}
 	}
 }
+
+func TestNoQuotedLengthHidesAFaultyHead(t *testing.T) {
+	const chunked, quoted = "PUT /k HTTP/1.1\r\nTransfer-Encoding: chunked\r\n", "PUT /x HTTP/1.1\r\nContent-Length: 100000\r\n\r\n"
+	for name, before := range map[string]string{
+		"after a long extension": fmt.Sprintf("%s\r\n%x;a=%070d\r\n%s\r\n0\r\n\r\n", chunked, len(quoted), 0, quoted),
+		"in a trailer":           chunked + "\r\n0\r\nX: " + quoted,
+		"after a long length":    fmt.Sprintf("PUT /k HTTP/1.1\r\nContent-Length: %070d\r\n\r\n%s", len(quoted), quoted),
+	} {
+		var f framing
+		if f.scan([]byte(before + chunked + "Content-Length: 3\r\n\r\n")); !f.hasSeenFault.Load() {
+			t.Errorf("a length that is quoted %s hides it", name)
+		}
+	}
+}

@@ -13,7 +13,7 @@ import (
 
 var errFraming = Invalid.Because("the request has Transfer-Encoding beside Content-Length, or in HTTP/1.0: send one of them, in HTTP/1.1")
 
-// framing looks at a connection's heads, and passes over its bodies. Where it cannot read a length, it looks at the body too.
+// framing looks at a connection's heads, and passes over its bodies. Once it has failed to read a length, it cannot tell them apart, and looks at all.
 type framing struct {
 	hasSeenFault atomic.Bool
 
@@ -21,6 +21,8 @@ type framing struct {
 	head       head
 	body       uint64 // the bytes that are left of a body or a chunk
 	isChunked  bool   // the next line has a chunk's size
+	isTrailer  bool   // the next line is the first after the last chunk
+	isLost     bool
 }
 
 type head struct {
@@ -39,7 +41,7 @@ func hasTwoFramings(conn net.Conn, r *http.Request) bool {
 
 func (f *framing) scan(read []byte) {
 	for len(read) > 0 {
-		if passed := min(f.body, uint64(len(read))); passed > 0 {
+		if passed := min(f.body, uint64(len(read))); passed > 0 && !f.isLost {
 			f.body, read = f.body-passed, read[passed:]
 			continue
 		}
@@ -64,15 +66,17 @@ func (f *framing) takeLine() {
 	isField := func(name string) bool {
 		return len(f.start) >= len(name) && bytes.EqualFold(f.start[:len(name)], []byte(name))
 	}
+	isEmpty := len(end) == 0 && len(f.start) <= len("\r\n")
+	f.isLost, f.isTrailer = f.isLost || f.isTrailer && !isEmpty, false
 	switch {
-	case f.isChunked:
+	case f.isChunked && !f.isLost:
 		size, _, _ := bytes.Cut(f.start, []byte(";"))
 		if f.body = f.number(size, 16); f.body > 0 {
 			f.body += uint64(len("\r\n"))
 		}
-		f.isChunked = f.body > 0
+		f.isChunked, f.isTrailer = f.body > 0, f.body == 0
 		return
-	case len(end) == 0 && len(f.start) <= len("\r\n"):
+	case isEmpty:
 		f.body, f.isChunked, *h = h.length, h.hasCoding, head{}
 	case h.isOpen && isField("transfer-encoding:"):
 		h.hasCoding = true
@@ -87,11 +91,11 @@ func (f *framing) takeLine() {
 	}
 }
 
-// number reads one from the start of the line. It returns 0 if there is none, or the line is too long to tell.
+// number reads one from the start of the line. If there is none, or the line is too long to tell, the framing is lost.
 func (f *framing) number(text []byte, base int) uint64 {
 	n, err := strconv.ParseUint(string(bytes.TrimSpace(text)), base, 62)
 	if err != nil || len(f.start) == keptBytes {
-		return 0
+		f.isLost = true
 	}
 	return n
 }
