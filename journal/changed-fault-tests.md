@@ -78,4 +78,6 @@ Five model-run readers, none of whom wrote the changes, read the existing tests 
 | `TestShardsGoHomeAFewAtATime` | It demanded turns, which are [gone](checks-under-load.md). Its successor demands that no write waits for over a second | It stands |
 | The planted bug `extend-base` | It also removes the new check of epoch 0, so it is a little easier to notice | It stands |
 
+**The rogue that smuggles at a closing** reported a longer ledger, but signed for its true end. So the planted bug `below-watermark` was noticed there at only 8 seeds of 20, and a shift of the random stream took seed 0 out of them. It now signs for the end that it reports, and the plant is noticed at all 20. The tests and the plant are unchanged. Two guesses were wrong: another member as the only closer (8 or 9 of 20), and a greater hash for the false end (8 of 20).
+
 `rehearse upgrade` still starts from 63a61d31, so no test in CI runs this program beside ead48d02. That was rehearsed three times by hand under payments, once with kills, and with firms going back. Nothing was lost, torn or paid twice.

@@ -1,6 +1,7 @@
 package rogue
 
 import (
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/reference"
@@ -18,6 +19,13 @@ func (r *Rogue) Smuggle(call *frame.Call, atClosing bool) {
 	}
 	if r.struck = false; atClosing {
 		r.conduct = r.lengthenLedgers(entry)
+		// It signs for the end that it reports, so one member that takes the entry is enough to close on it.
+		report, sign := r.conduct.say, rewrite(func(s *epoch.Successor) {
+			if in := r.seats[s.Next.Shard].epoch; in != nil {
+				s.Next.Base = entry(in, s.Next.Base).Point()
+			}
+		})
+		r.conduct.say = func(to charter.ID, said epoch.Statement) epoch.Statement { return sign(to, report(to, said)) }
 		r.reportAgain()
 		return
 	}
