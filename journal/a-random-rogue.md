@@ -16,7 +16,7 @@ Each mend was taken out by a plant, and seeds were run from 1 until one broke a 
 |---|--:|
 | [fresh-pings-stop-shards](bugs/bug-fresh-pings-stop-shards.md) | 16 |
 | [decoy-vouch-stops-shards](bugs/bug-decoy-vouch-stops-shards.md) | 44 |
-| [two-stories-stop-a-shard](bugs/bug-two-stories-stop-a-shard.md) | 83 |
+| [two-stories-stop-a-shard](bugs/bug-two-stories-stop-a-shard.md) | 83, and 415 [after later changes](changed-fault-tests.md) |
 | [split-watermark-stops-shards](bugs/bug-split-watermark-stops-shards.md) | 135 |
 | [ghost-consents-block-a-failover](bugs/bug-ghost-consents-block-a-failover.md) | 243 |
 | [longer-base-blocks-a-founding](bugs/bug-longer-base-blocks-a-founding.md) | None of 207, before the last change to the habits. It takes three steps in one order |

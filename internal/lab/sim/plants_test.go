@@ -137,7 +137,7 @@ var plants = []plant{
 	stalling("split-watermark", 5, never(closer, "isWaived := «c.areFollowers(seat)»")),
 	stalling("fresh-pings", 6, never(returns, "«p.met.before > since»"), never(returns, "«p.restarted.before != 0»")),
 	stalling("ghost-consents", 3, before("internal/server/member/standing.go", "p.consent = chain.Authenticator{}", "p.asked.since = now")),
-	stalling("two-stories", 3, never("internal/server/member/deadlock.go", "«s.changing.isRunning»")),
+	aimed("two-stories", "TestTwoMembersCloseThoughEachIsToldToLeaveItToTheOther", never("internal/server/member/deadlock.go", "«s.changing.isRunning»")),
 
 	// Old disks.
 	without("knows-empty", 8, always(member, "case «m.srv.IsHeirOf(e.Seats[seat].Incarnation)»")),
