@@ -84,6 +84,17 @@ func First(c *charter.Charter, s charter.Shard) Epoch {
 // Leader returns the server that orders the epoch's entries.
 func (e *Epoch) Leader() charter.ID { return e.Seats[0].Server }
 
+// Roll returns the names by which a ledger records the epoch's processes: see [reference.Machine.Roll].
+func (e *Epoch) Roll() []byte {
+	return slices.Concat(RollName(e.Number, e.Seats[0]), RollName(e.Number, e.Seats[1]), RollName(e.Number, e.Seats[2]))
+}
+
+// RollName returns that of one process in one epoch: the SHA-256 of 'N' number process.
+func RollName(number uint64, p chain.Process) []byte {
+	name := wire.Sum(p.Append(wire.AppendUint([]byte{'N'}, number)))
+	return name[:]
+}
+
 // Leaf returns the epoch's leaf among the council's decisions.
 func (e *Epoch) Leaf() wire.Hash {
 	var buf [160]byte

@@ -227,3 +227,53 @@ func TestAClaimBeyondItsClockConvictsOnlyWithAVouchForAWriteThatItRulesOut(t *te
 		t.Error("a read convicts")
 	}
 }
+
+// Each claim is tried before and after a checkpoint.
+func TestUnderRules6OnlyAProcessOnTheRollMayClaimBeyondTheClock(t *testing.T) {
+	for _, rules := range []uint16{charter.FifthRules, charter.SixthRules} {
+		c, _ := chartertest.New(4, 4, 1, 1, func(d *charter.Draft) { d.Rules = rules })
+		s, client := evidencetest.NewShard(c, 0), referencetest.NewClient(c, "c1", 0)
+		written := s.Run(reference.Point{}, hour, client.Put("k", "old", referencetest.Alone))
+		named := s.Add(&reference.Entry{Index: 2, Prev: written.Point.Hash, Time: hour + 1, CharterHash: c.Hash(), Roll: s.Epoch.Roll()})
+		seated, ghost := s.Members[0], evidencetest.NewProcess(c, s.Members[0].Server, 9)
+		dispute := func(by *evidencetest.Process, o *reference.Outcome, ahead uint64) (*evidence.FalseClaim, error) {
+			q := reference.Query{Spans: reference.Spans{reference.Only([]byte("k"))}, Through: uint64(o.Clock) + ahead}
+			return proving.NewFalseClaim(s.Checker, s.Claim(by, o, q, written.Changes[0]), evidence.Line{Key: []byte("k"), Revision: 1}, nil, s)
+		}
+		expect := func(what string, isFalse bool, by *evidencetest.Process, o *reference.Outcome, ahead uint64) {
+			p, err := dispute(by, o, ahead)
+			if err == nil {
+				_, err = must(evidence.Decode(c.Union(), evidence.File(c, p))).(evidence.Proof).Convict(s.Checker)
+			}
+			if isGuilty := err == nil; isGuilty != (isFalse && rules == charter.SixthRules) {
+				t.Errorf("under rules %d, the proof against %s at entry %d gives: %v", rules, what, o.Point.Index, err)
+			}
+		}
+		expect("a claim before the roll", true, seated, written, 1)
+		for _, o := range []*reference.Outcome{named, s.Run(named.Point, 2*hour)} {
+			expect("the process in the seat", false, seated, o, 1)
+			expect("another incarnation", true, ghost, o, 1)
+			expect("another incarnation, within the clock", false, ghost, o, 0)
+			s.Epoch.Number++
+			expect("a claim in a later epoch", true, seated, o, 1)
+			s.Epoch.Number--
+		}
+	}
+}
+
+func TestAProofThatHidesTheRollConvictsNobody(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 1, func(d *charter.Draft) { d.Rules = charter.SixthRules })
+	s := evidencetest.NewShard(c, 0)
+	named := s.Add(&reference.Entry{Index: 1, Time: hour, CharterHash: c.Hash(), Roll: s.Epoch.Roll()})
+	o := s.Run(named.Point, 2*hour)
+	q := reference.Query{Spans: reference.Spans{reference.Only([]byte("k"))}, Through: uint64(o.Clock) + 1}
+	ghost := evidencetest.NewProcess(c, s.Members[0].Server, 9)
+	p := must(proving.NewFalseClaim(s.Checker, s.Claim(ghost, o, q), evidence.Line{Key: []byte("k"), Revision: 1}, nil, s))
+	p.Claim = *s.Claim(s.Members[0], o, q)
+	for all := p.Nodes; len(all) > 0; all = all[:len(all)-1] {
+		p.Nodes = all
+		if _, err := p.Convict(s.Checker); err == nil {
+			t.Errorf("the process in the seat is convicted with %d nodes", len(all))
+		}
+	}
+}

@@ -24,6 +24,7 @@ const maxChain = 1 << 14
 // no later write below that revision, and will take none. So it is also false if the process has vouched for a ledger with one.
 // The entries between the claim's point and that write are left out, as a liar could name a ledger that any number of reads follow.
 // An honest process has only one ledger in an epoch, and keeps its watermark below every write that it has vouched for beyond its newest receipt.
+// From rules 6 on, only a process on the ledger's roll for that epoch may go beyond the clock: see [reference.Machine.Roll].
 //
 // Attack: the members of some epoch collude on a false state root, whose old versions do not hang together. An honest server
 // fills from it, and answers from its indexes of them. Defence: it first holds those against the keys' chains. Programs that
@@ -162,7 +163,11 @@ func (t *trial) run() (signed, required string, err error) {
 	case len(later) > 0:
 		return t.tryWatermark(m, later)
 	}
-	if settled := t.settled(m); settled < through {
+	isOnRoll, err := t.isOnRoll(m)
+	if err != nil {
+		return "", "", err
+	}
+	if settled := t.settled(m, isOnRoll); settled < through {
 		return fmt.Sprint("a claim through revision ", through), fmt.Sprint("none beyond revision ", settled, ", through which that ledger is settled"), nil
 	}
 	var claimed Line
@@ -185,6 +190,15 @@ func (t *trial) mayRestOnWatermark(m *reference.Machine) bool {
 	return t.checker.Charter().At(m.Charter()).Rules() >= charter.FifthRules && m.Settled() >= m.Clock()
 }
 
+// isOnRoll reports whether the ledger names the claim's process in its epoch, as far as the claim needs that.
+func (t *trial) isOnRoll(m *reference.Machine) (bool, error) {
+	if t.Claim.Query.Through <= uint64(m.Clock()) || !reference.HasRolls(t.checker.Charter().At(m.Charter())) {
+		return true, nil
+	}
+	names, _, err := m.Roll()
+	return bytes.Contains(names, epoch.RollName(t.Claim.Epoch, t.Claim.By.Seal.Process)), err
+}
+
 // tryWatermark looks for a write that the claim's process has vouched for, though it had ruled it out.
 func (t *trial) tryWatermark(m *reference.Machine, later []*reference.Entry) (signed, required string, err error) {
 	through := t.Claim.Query.Through
@@ -199,9 +213,9 @@ func (t *trial) tryWatermark(m *reference.Machine, later []*reference.Entry) (si
 // settled returns a revision beyond which the claim may not go, and one that it has gone beyond if there is any such.
 //
 // Attack: a false state has a lock that no transaction holds, which a server that fills cannot see. Defence: the transactions' bodies decide, as they do for the server.
-func (t *trial) settled(m *reference.Machine) uint64 {
+func (t *trial) settled(m *reference.Machine, isOnRoll bool) uint64 {
 	q := t.Claim.Query
-	if t.mayRestOnWatermark(m) {
+	if isOnRoll && t.mayRestOnWatermark(m) {
 		return q.Through
 	}
 	if !m.SettlesKeysApart() || !q.Spans.AreLocal() || uint64(m.Settled()) >= q.Through || uint64(m.Clock()) < q.Through {

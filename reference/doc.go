@@ -13,7 +13,7 @@
 //	write      = time session seq (seq - done) if [expect] [value's digest, size: a put] idempotent [name[16] body[16]]
 //	request    = body [signature: a write]
 //	signature  = a string: the Merkle path from the body's digest, and the client's signature on the root
-//	head       = shard index time [charter hash[32] era: unless the time is 0]
+//	head       = shard index time [charter hash[32] era [roll[96]: if 2³¹ is added to the era]: unless the time is 0]
 //	entry      = head prev[32] list of requests
 //	link       = revision [index position hash[32]: unless the revision is 0]
 //	record     = link [writer version [created value[32] size: unless the version is 0]: unless the link is zero]
@@ -53,6 +53,7 @@
 //	  the age       age txns memos sessions values versions forgotten: from the fifth rules on, with the byte 4 (age.go)
 //	  milestones    age clock, for each, less those of the one before: likewise, with the byte 5
 //	  fences        fence awaited, for each: likewise, with the byte 6 (fence.go)
+//	  the roll      index roll[96]: from the sixth rules on, with the byte 7 (roll.go)
 //	  running       the running hash of all versions[32]: likewise, with the byte 15 (running.go)
 //	1 a record      record [mode holders settled [awaited until]: if it is locked]
 //	2 a session     done next swept [latest: if it began under rules 4]

@@ -12,12 +12,13 @@ type Entry struct {
 	Index uint64    // from 1
 	Prev  wire.Hash // the ledger's hash before it
 
-	// With a Time of 0 the entry has the time, charter and era of the one before, and the next three
+	// With a Time of 0 the entry has the time, charter and era of the one before, and the next four
 	// fields do not count. A time, charter or era below the ledger's changes nothing.
 	Time        Time
 	Charter     int // the version that it goes by
 	CharterHash wire.Hash
 	Era         int
+	Roll        []byte // of its epoch, or nil (roll.go)
 
 	Requests []Request
 	Values   []Value // one for each request, nil but for a Put; not hashed
@@ -91,12 +92,12 @@ func (e *Entry) HasWrites() bool {
 // A server must take no other entry. No machine can run one that names an invented version, and by naming
 // an old one a leader could keep an era from beginning.
 func (e *Entry) KnownTo(c *charter.Charter) bool {
-	return e.Time == 0 || e.Era <= e.Charter && hasVersion(c, e.Charter, e.CharterHash)
+	return e.Time == 0 || e.Era <= e.Charter && hasVersion(c, e.Charter, e.CharterHash) && (e.Roll == nil || HasRolls(c.At(e.Charter)))
 }
 
 // Size returns about the length of the entry's encoding with its values.
 func (e *Entry) Size() int {
-	size := 96
+	size := 96 + len(e.Roll)
 	for i := range e.Requests {
 		q := &e.Requests[i]
 		size += 24 + len(q.Key)
@@ -127,7 +128,10 @@ func (e *Entry) appendHead(b []byte) []byte {
 	if b = wire.AppendUint(b, e.Time); e.Time == 0 {
 		return b
 	}
-	return wire.AppendCount(append(wire.AppendCount(b, e.Charter), e.CharterHash[:]...), e.Era)
+	if b = append(wire.AppendCount(b, e.Charter), e.CharterHash[:]...); e.Roll == nil {
+		return wire.AppendCount(b, e.Era)
+	}
+	return append(wire.AppendUint(b, uint64(e.Era)+hasRoll), e.Roll...)
 }
 
 func (e *Entry) readHead(r *wire.Reader) {
@@ -135,8 +139,13 @@ func (e *Entry) readHead(r *wire.Reader) {
 	if e.Index == 0 {
 		r.Fail("an entry at index 0")
 	}
-	if e.Time != 0 {
-		e.Charter, e.CharterHash, e.Era = int(r.UintBelow(maxCharter)), r.Hash(), int(r.UintBelow(maxCharter))
+	if e.Time == 0 {
+		return
+	}
+	e.Charter, e.CharterHash = int(r.UintBelow(maxCharter)), r.Hash()
+	era := r.UintBelow(2 * hasRoll)
+	if e.Era = int(era % hasRoll); era >= hasRoll {
+		e.Roll = r.Fixed(rollSize)
 	}
 }
 
@@ -218,7 +227,7 @@ func (e *Entry) ReadAbridged(r *wire.Reader) {
 
 // AbridgedSize is at least the length of what AppendAbridged appends.
 func (e *Entry) AbridgedSize() int {
-	size := maxHead
+	size := maxHead + len(e.Roll)
 	for i := range e.Requests {
 		if q := &e.Requests[i]; q.IsRead() {
 			size += 1 + len(wire.Hash{})

@@ -63,7 +63,7 @@ const syncEvery = 64
 const MaxSegment = segmentEntries + syncEvery
 
 const (
-	maxHead    = 128     // bytes in an entry's encoding before its requests
+	maxHead    = 128     // bytes in an entry's encoding before its requests, but for a roll
 	maxNumber  = 1 << 62 // bounds indexes and the numbers of writes, far from overflow
 	maxCharter = 1 << 31 // bounds versions of the charter, and so eras
 )

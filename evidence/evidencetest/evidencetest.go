@@ -86,9 +86,13 @@ func (s *Shard) Successor(base reference.Point) epoch.Successor {
 // Run adds an entry after any point that the shard has had, and returns its true outcome.
 func (s *Shard) Run(after reference.Point, at reference.Time, calls ...referencetest.Call) *reference.Outcome {
 	ledger := referencetest.Ledger{Charter: s.Checker.Charter(), Shard: s.Epoch.Shard, Head: after}
-	e := ledger.Append(at, calls...)
+	return s.Add(ledger.Append(at, calls...))
+}
+
+// Add is Run for an entry of the caller's own making.
+func (s *Shard) Add(e *reference.Entry) *reference.Outcome {
 	s.entries[e.Point()] = e
-	s.outcomes[e.Point()] = s.Replay(s.outcomes[after].Checkpoint, e.Point())
+	s.outcomes[e.Point()] = s.Replay(s.outcomes[e.Before()].Checkpoint, e.Point())
 	return s.outcomes[e.Point()]
 }
 

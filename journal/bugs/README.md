@@ -261,7 +261,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-balance-found-by-overflow.md](bug-balance-found-by-overflow.md): some 8,000 large credits show a balance that the gateway's policy hides (open).
 - [bug-clock-jump-leaves-honest-suspected.md](bug-clock-jump-leaves-honest-suspected.md): ledgers and garbage went by wall clocks, which left honest servers suspected, or kept garbage for a day.
 - [bug-crash-loses-access-log-lines.md](bug-crash-loses-access-log-lines.md): a crash lost the lines of acknowledged writes.
-- [bug-stale-listing-goes-unproven.md](bug-stale-listing-goes-unproven.md): a claim of another incarnation no longer counts. Open: it is not proven either.
+- [bug-stale-listing-goes-unproven.md](bug-stale-listing-goes-unproven.md): a claim of another incarnation no longer counts, and under rules 6 it is proven.
 - [bug-false-salt-denies-a-write.md](bug-false-salt-denies-a-write.md): a history took its salts on one server's word.
 - [bug-receipt-shows-a-hidden-balance.md](bug-receipt-shows-a-hidden-balance.md): receipts, conflicts and counts told a caller what its policy hides.
 - [bug-lease-denial-names-hidden-keys.md](bug-lease-denial-names-hidden-keys.md): a denial quoted the keys of a lease.

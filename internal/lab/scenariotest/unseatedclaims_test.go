@@ -11,7 +11,7 @@ import (
 	"quayside.example/ledgerwatch/internal/session"
 )
 
-// No proof binds what such a process says beyond its ledger's clock, so a reader must not rest on it, even where it is true.
+// Under rules 5 no proof binds what such a process says beyond its ledger's clock, so a reader must not rest on it, even where it is true.
 func TestAClaimOfAProcessWithNoSeatCountsForNothing(t *testing.T) {
 	play(t, sim.Setting{Rogue: c}, func(s *scene) {
 		s.Order(rogue.ClaimAsAnother)
@@ -45,16 +45,23 @@ func TestAProvableLieOfAProcessWithNoSeatIsStillProven(t *testing.T) {
 }
 
 func TestAWriteThatAnotherIncarnationHidesIsProven(t *testing.T) {
+	play(t, sim.Setting{Rogue: c}, hideAsAnother)
+}
+
+func TestUnderRules5AWriteThatAnotherIncarnationHidesIsProven(t *testing.T) {
 	knownbug.Open(t, "stale-listing-goes-unproven", "the lie is proven")
-	play(t, sim.Setting{Rogue: c}, func(s *scene) {
-		s.Order(rogue.ClaimAsAnother)
-		for range 12 {
-			s.expectListing(0, "k=old")
-		}
-		s.put(alice, "later", "new")
-		for range 12 {
-			s.expectListing(0, "k=old later=new")
-		}
-		s.await("the lie is proven", 60*second, func() bool { return s.Node(b).Docket().IsExposed(c) })
-	})
+	play(t, sim.Setting{Rogue: c, Rules: charter.FifthRules}, hideAsAnother)
+}
+
+func hideAsAnother(s *scene) {
+	s.Order(rogue.ClaimAsAnother)
+	for range 12 {
+		s.expectListing(0, "k=old")
+	}
+	s.put(alice, "later", "new")
+	for range 12 {
+		s.expectListing(0, "k=old later=new")
+	}
+	s.await("the lie is proven", 60*second, func() bool { return s.Node(b).Docket().IsExposed(c) })
+	s.expectTrusted(a, b, x)
 }

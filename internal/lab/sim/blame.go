@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
@@ -73,6 +75,7 @@ func (w *world) holdClaimAgainst(head, v *epoch.SignedVouch) {
 // accuseWatermark holds a claim that goes beyond its ledger's clock against all the later writes that its process has vouched for.
 func (w *world) accuseWatermark(m *evidence.Claim) {
 	w.result.Counts["claims on watermarks"]++
+	w.accuseOffRoll(m)
 	longest, entries := w.words[tenure{m.By.Seal.Process, m.Shard, m.Epoch}].longest, w.ledgers[m.Shard].entries
 	if longest == nil {
 		return
@@ -81,6 +84,18 @@ func (w *world) accuseWatermark(m *evidence.Claim) {
 		if e.HasWrites() && uint64(e.Time) < m.Query.Through {
 			w.breach(blameless, "shard %d: server %d claims through %d, and vouches for entry %d, which writes at %d", m.Shard, m.By.Seal.Server, m.Query.Through, e.Index, e.Time)
 		}
+	}
+}
+
+// accuseOffRoll demands of such a claim that its ledger's last roll names its process, if the rules ask for that.
+func (w *world) accuseOffRoll(m *evidence.Claim) {
+	entries, needsRoll := w.ledgers[m.Shard].entries, false
+	e := entries[m.Point]
+	for ; e != nil && e.Roll == nil; e = entries[e.Before()] {
+		needsRoll = needsRoll || e.Time != 0 && e.KnownTo(w.charter) && reference.HasRolls(w.charter.At(e.Charter))
+	}
+	if e == nil && needsRoll || e != nil && !bytes.Contains(e.Roll, epoch.RollName(m.Epoch, m.By.Seal.Process)) {
+		w.breach(blameless, "shard %d: server %d claims beyond the clock of entry %d, and is not on its roll", m.Shard, m.By.Seal.Server, m.Point.Index)
 	}
 }
 

@@ -22,8 +22,8 @@ func (m *Member) Settled(spans reference.Spans) (*epoch.Vouches, uint64) {
 	if v := f.Vouches.Agreed(); v.Point != m.copy.Final().Point || v.Checkpoint != m.copy.CheckpointOf(v.Point) {
 		return nil, 0
 	}
-	if m.hasNoFinalLock() {
-		settled = max(settled, uint64(m.agreedWatermark()))
+	if watermark := uint64(m.agreedWatermark()); m.hasNoFinalLock() && watermark > settled && m.isOnRoll() {
+		settled = watermark
 	}
 	return &f.Vouches, settled
 }

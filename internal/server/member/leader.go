@@ -29,6 +29,7 @@ type leader struct {
 	pending   []*pending // the entries with no receipt yet, in order
 	bytes     int        // of those
 	hasServed bool       // the entry that opens the epoch has its receipt
+	hasRoll   bool       // an entry has named the epoch's processes
 
 	version     int            // of the charter, in the last entry with a time
 	timedAt     reference.Time // when that was made, by this server's own clock
@@ -206,6 +207,9 @@ func (l *leader) append(e *reference.Entry, callers []transport.Peer, latest ref
 		union := m.srv.Checker.Charter()
 		e.Time, e.Charter, e.CharterHash, e.Era = max(timeless, latest), union.Version(), union.Hash(), m.epoch.Era
 		l.version, l.timedAt, l.latestThen, l.storedIn = e.Charter, m.clock(), m.srv.lastLatest, m.srv.Batch()
+		if !l.hasRoll && reference.HasRolls(union) {
+			e.Roll, l.hasRoll = m.epoch.Roll(), true
+		}
 	}
 	m.copy.Append(e, store.Note{Said: m.srv.Batch()})
 	m.noteVouched(e)

@@ -84,6 +84,7 @@ type Member struct {
 	crew, busyIn *crew          // nil if it has no seat; and the one on whose list of the busy it is, or nil
 	writes       []write        // that it has vouched for in this epoch, and that may have no receipt
 	watermarked  reference.Time // by all three, before the crew's epochs last changed
+	rollCheck    rollCheck
 
 	eraSeenAt reference.Time // see oldrestores.go
 	hasLapses bool           // see lapses.go

@@ -115,6 +115,7 @@ type Records interface {
 	Inherited() reference.Time
 	Recovered() reference.Time
 	HasOpened(era int) bool
+	Roll() (names []byte, index uint64, err error)
 	Charter() int
 	Checkpoint() reference.Checkpoint
 	Lookup(key []byte) (reference.Record, error)
