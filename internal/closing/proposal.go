@@ -1,6 +1,7 @@
 package closing
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -65,7 +66,7 @@ func (p *Proposal) Check(c *charter.Checker, present *epoch.Epoch, now time.Time
 	if next.Era == present.Era {
 		err = p.CheckClosing(c.Charter(), present)
 	} else if err = checkSeats(c.Charter(), &next.Seats); err == nil {
-		err = p.checkRecovery(Recovery(c.Charter(), present, now), present)
+		err = cmp.Or(p.checkRecovery(Recovery(c.Charter(), present, now), present), p.checkNoWatermark(c.Charter()))
 	}
 	if err != nil {
 		return err
@@ -133,6 +134,16 @@ func (p *Proposal) checkRecovery(r *charter.Recovery, present *epoch.Epoch) erro
 	// The signatures say that the named servers have waited, and one of them may be a rogue.
 	if r.Lease > 0 && !p.Backers[1].Closes && !p.Backers[2].Closes {
 		return errors.New("only one of the servers that the `recover` names has signed it")
+	}
+	return nil
+}
+
+// checkNoWatermark refuses one in the first epoch of an era. Under earlier rules all councillors must decide as older programs do.
+//
+// Attack: a survivor signs alone, and names a watermark far ahead. Later epochs inherit that, so the shard takes no write even once the rogue has gone.
+func (p *Proposal) checkNoWatermark(c *charter.Charter) error {
+	if p.Next.Watermark != 0 && c.Rules() >= charter.SixthRules {
+		return errors.New("it begins an era with a watermark")
 	}
 	return nil
 }

@@ -84,6 +84,11 @@ func (f *Decisions) append(b []byte, _ *coder) []byte {
 func (f *Decisions) read(r *wire.Reader, c *coder) {
 	f.Polled, f.Voting, f.Height = r.Bool(), r.Bool(), r.Uint()
 	f.Amendments = r.Strings(1<<16, transport.MaxFrame)
+	for i := 1; i < len(f.Amendments); i++ { // or one that is known could be parsed and hashed any number of times
+		if charter.NumberOf(f.Amendments[i]) <= charter.NumberOf(f.Amendments[i-1]) {
+			r.Fail("amendments out of order")
+		}
+	}
 	var last *charter.Certificate
 	f.Epochs = wire.ReadList(r, c.checker.Charter().Shards(), func(p **epoch.Certified, r *wire.Reader) {
 		e := new(epoch.Certified)

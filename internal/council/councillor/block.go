@@ -107,7 +107,7 @@ func (t *table) apply(checker *charter.Checker, b *block, index uint64, now time
 	for _, w := range o.rows {
 		leaves = append(leaves, w.Leaf())
 	}
-	if a, err := approve(c, b.amendment); err == nil && next.checkClosers(c, a.after, now) == nil {
+	if a, err := approve(c, b.amendment); err == nil && next.mayAdopt(c, a.after, now) {
 		o.amendment, o.version, leaves = a.signed, a.after.Version(), append(leaves, a.leaf)
 		if !slices.Equal(c.Councillors(), a.after.Councillors()) {
 			o.seated = o.height
@@ -124,6 +124,11 @@ func (t *table) apply(checker *charter.Checker, b *block, index uint64, now time
 	o.tree = merkle.NewTree(leaves)
 	o.statement = charter.Certificate{Version: t.version, Height: o.height, Root: o.tree.Root()}
 	return o
+}
+
+// mayAdopt holds an amendment in a block against the pool's checks, which a rogue proposer skips. Before rules 6 older programs make only the first.
+func (t *table) mayAdopt(before, after *charter.Charter, now time.Time) bool {
+	return t.checkClosers(before, after, now) == nil && (before.Rules() < charter.SixthRules || after.CheckHandover() == nil)
 }
 
 // An approved amendment is the next one, and has the firms' signatures.

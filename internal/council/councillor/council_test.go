@@ -81,8 +81,8 @@ func newCouncil(t *testing.T, firms, shards int) *council {
 	return newCouncilOf(t, firms, 2*firms, shards)
 }
 
-func newCouncilOf(t *testing.T, firms, servers, shards int) *council {
-	c, _ := chartertest.New(firms, servers, 1, shards)
+func newCouncilOf(t *testing.T, firms, servers, shards int, edits ...func(*charter.Draft)) *council {
+	c, _ := chartertest.New(firms, servers, 1, shards, edits...)
 	k := &council{
 		t: t, founding: c, checker: charter.NewChecker(c), passes: func(*message) bool { return true },
 		told: map[charter.ID][]frame.Frame{}, epochs: map[[2]uint64]epoch.Epoch{}, roots: map[uint64]wire.Hash{},

@@ -267,3 +267,25 @@ func TestTwoMembersCloseThoughEachIsToldToLeaveItToTheOther(t *testing.T) {
 		})
 	})
 }
+
+// The rogue does no work. Its costly frames hold up both of the others so often that none of their waits has time to run out.
+func TestAMemberIsReplacedThoughItKeepsHoldingTheOthersUp(t *testing.T) {
+	for _, rogue := range (ids{a, c}) {
+		t.Run(fmt.Sprint(rogue), func(t *testing.T) {
+			play(t, sim.Setting{Rogue: rogue}, func(s *scene) {
+				s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
+					if _, is := f.(*frame.Statements); is && from == rogue {
+						return nil
+					}
+					return f
+				})
+				isServed := false
+				s.Call(alice, put("k", "new"), time.Minute, func(_ *session.Result, err error) { isServed = err == nil })
+				s.repeatUntil("the shard serves", time.Minute, second/2, func() {
+					s.Pause(b, 300*time.Millisecond)
+					s.Pause(a+c-rogue, 300*time.Millisecond)
+				}, func() bool { return isServed })
+			})
+		})
+	}
+}

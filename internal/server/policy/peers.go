@@ -17,11 +17,12 @@ type Peers struct {
 	byID         map[charter.ID]*Peer
 	exposed      []charter.ID
 	ticked, woke time.Duration
-	usual        time.Duration // the median delay from an entry to a vouch
-	stall        time.Duration // the longest recent wait that two firms have each caused
-	queue        time.Duration // see queues.go
-	late         time.Duration // the longest recent time between two ticks
-	change       time.Duration // see stutter.go
+	pauses       [pausesExcused]time.Duration // when the last ones ended, newest first
+	usual        time.Duration                // the median delay from an entry to a vouch
+	stall        time.Duration                // the longest recent wait that two firms have each caused
+	queue        time.Duration                // see queues.go
+	late         time.Duration                // the longest recent time between two ticks
+	change       time.Duration                // see stutter.go
 	hasNews      bool
 }
 
@@ -72,15 +73,21 @@ func (ps *Peers) pingTimeout() time.Duration {
 }
 
 // Waited returns how long this server has been waiting since some time, counting only from its own last pause.
+//
+// Attack: a peer keeps holding this server up with costly frames, so that no wait for it ever runs out.
+// Defence: pauses restart one wait only so many times. The server has had a turn to read each peer's frames after every one of them.
 func (ps *Peers) Waited(since, now time.Duration) time.Duration {
-	if now-ps.ticked > pause {
+	switch {
+	case ps.pauses[pausesExcused-1] > since:
+		return now - since
+	case now-ps.ticked > pause:
 		return 0
 	}
 	return now - max(since, ps.woke)
 }
 
 // Wake restarts all waits, after a time in which this server has said nothing.
-func (ps *Peers) Wake(now time.Duration) { ps.woke = now }
+func (ps *Peers) Wake(now time.Duration) { ps.woke, ps.pauses = now, [pausesExcused]time.Duration{} }
 
 // Tick adds up lag, and notices a pause. Call it several times within [PingEvery].
 func (ps *Peers) Tick(now time.Duration) {
@@ -88,7 +95,8 @@ func (ps *Peers) Tick(now time.Duration) {
 	ps.late = max(faded(ps.late, passed, lateLasts), min(passed, leastTimeout))
 	ps.change = faded(ps.change, min(passed, pause), changeLasts)
 	if ps.ticked = now; passed > pause {
-		ps.woke, passed = now, 0
+		copy(ps.pauses[1:], ps.pauses[:])
+		ps.woke, ps.pauses[0], passed = now, now, 0
 	}
 	var buf [32]time.Duration
 	delays := buf[:0]

@@ -60,6 +60,8 @@ const (
 
 	// A server whose ticks are further apart than this was paused, and its absence is no evidence against others.
 	pause = 250 * time.Millisecond
+	// pausesExcused is how many of those may restart one wait. They take five seconds or more, so a server that is merely busy seldom has them all.
+	pausesExcused = 20
 
 	// A mark lasts firstMark, doubled for each earlier one up to mostStrikes. One of those is forgiven in each quiet strikeLasts.
 	// The longest is 32 s, since a server that returns is promised its seats within 60 s.
