@@ -83,3 +83,7 @@ Five model-run readers, none of whom wrote the changes, read the existing tests 
 **The plant `two-stories`** had to be noticed by one of the random rogue's 2,000 seeds that end in 3. One did at 103c1a49, and none at 5e1ba075. The rogue still finds it, but rarely: of the seeds from 0, at 415, 865, 1706 and 1978, which all keep their promises without the plant. So any shift of the random stream could fail CI after 13 minutes. The plant is now aimed at `TestTwoMembersCloseThoughEachIsToldToLeaveItToTheOther`, which notices it at 19 seeds of 20, and must at the one that CI plays. That guards the mend more surely, but **it demands less of the random rogue:** nothing in CI now shows that it can find this bug. Its habits should tell two stories more often, and then the search can come back.
 
 `rehearse upgrade` still starts from 63a61d31, so no test in CI runs this program beside ead48d02. That was rehearsed three times by hand under payments, once with kills, and with firms going back. Nothing was lost, torn or paid twice.
+
+**The model of a key** in the oracle has learnt salvage's new condition, `Untouched`. A put with it may succeed only if the key is absent, and may always conflict. No other condition changed.
+
+**Three tests of damaged receipts** demand that damage is reported. Parity now repairs that damage, so they first delete the parity, and are otherwise the same. `TestNoFlippedBitInAnyFileLosesAReceipt` demands the repair.

@@ -178,6 +178,7 @@ func (m *Machine) takeFence(f *Fence) Status {
 		return Locked
 	default:
 		m.setFences(append(list, raisedFence{Fence: *f}))
+		m.traceFence(f)
 	}
 	return OK
 }

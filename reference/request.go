@@ -45,7 +45,7 @@ type Request struct {
 	// and numbers its writes to each shard from 0. Done says that it will never again send a write numbered
 	// below that. It is at most Seq, and above Seq - Window.
 	Session, Seq, Done uint64
-	// If makes a write depend on the key's revision being Expect; 0 is absent. See also [StillAbsent].
+	// If makes a write depend on the key's revision being Expect; 0 is absent. See also [StillAbsent] and [Untouched].
 	If     bool
 	Expect uint64
 	// Value is the digest of a Put's value, which travels beside it, and Size the length of its data.
@@ -77,7 +77,7 @@ func IsStillAbsent(expect uint64) bool { return expect/StillAbsent == 1 }
 
 // Expected returns the revision that a write's condition asks a caller to see, which is 0 for an absent key.
 func (q *Request) Expected() uint64 {
-	if !q.If || IsStillAbsent(q.Expect) {
+	if !q.If || IsStillAbsent(q.Expect) || IsUntouched(q.Expect) {
 		return 0
 	}
 	return q.Expect

@@ -33,12 +33,14 @@ func Only(key []byte) Span { return Span{string(key), string(key) + "\x00"} }
 // IsOneKey reports whether the span is one that [Only] gives.
 func (s Span) IsOneKey() bool { return s.To == s.From+"\x00" }
 
-// isLocal reports whether the span is one key, or keys that all begin with one whole tag.
-func (s Span) isLocal() bool {
+// sharedPrefix returns the longest with which all keys of the span begin.
+func (s Span) sharedPrefix() []byte {
 	from := []byte(s.From)
-	shared := sort.Search(len(from), func(i int) bool { return Prefix(from[:i+1]).To < s.To })
-	return s.IsOneKey() || charter.Tag(from[:shared]) != nil
+	return from[:sort.Search(len(from), func(i int) bool { return Prefix(from[:i+1]).To < s.To })]
 }
+
+// isLocal reports whether the span is one key, or keys that all begin with one whole tag.
+func (s Span) isLocal() bool { return s.IsOneKey() || charter.Tag(s.sharedPrefix()) != nil }
 
 // Shards returns, in order, those that may have a key of the span.
 func (s Span) Shards(c *charter.Charter) (list []charter.Shard) {

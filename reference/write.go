@@ -87,9 +87,11 @@ func (m *Machine) apply(w write) decision {
 	d := decision{status: OK}
 	if old.Exists() {
 		d.before = old.Revision
+	} else if w.Op == Delete {
+		m.leaveTrace(ofKey, w.Key)
 	}
 	switch {
-	case !w.MayFollow(old.Revision, old.Exists()):
+	case !w.MayFollow(old.Revision, old.Exists()) && !m.isUntouched(w, &old.Record):
 		d.status = Conflict
 	case w.rewritesBooks(m.terms, old.Exists()):
 		d = decision{status: Denied}

@@ -143,10 +143,11 @@ The client must be able to read and write the keys, and becomes their writer. It
 
 The others need a person, and make the exit status 1:
 
-  conflict     the key has changed since the base, or another file has settled it
+  conflict     the key has changed since the base, a client may have deleted it, or another file has later writes of it
   add          an add was lost
   transaction  a part of one was lost; "torn" shows what other shards have kept
-  doubtful     the server had not run the request, which may have been a retry, or refused by its condition, a quota or the access rules
+  doubtful     the server had not run the request, which may have been a retry, or refused by its condition, a quota or the access rules;
+               or the key is absent, and its shard was recovered under rules 5, which keep no trace of a delete that finds nothing
   denied       its writer, or this client, may not write the key; for an import's bookmark, run that import again`,
 	})
 	m := memberFlags(cmd, charter.Client)

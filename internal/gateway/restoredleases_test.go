@@ -15,6 +15,7 @@ import (
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 )
 
@@ -100,5 +101,24 @@ func TestAfterARestoreAKeyEndsWithItsLeaseAndNoSooner(t *testing.T) {
 	}
 	if must(c.Revoke(ctx, living)); countOf(t, c, "k/") != 0 {
 		t.Error("a key outlives its lease")
+	}
+}
+
+// Salvage puts a lost key back on this condition.
+func TestTheDeleteOfAnEmptyRangeLeavesATraceAfterARestore(t *testing.T) {
+	t.Parallel()
+	u, _, restored := withShardsApart(t)
+	ctx, c := labtest.Context(t), dial(t, open(t, u.config(t, "c1")), nil)
+	u.restoreEmpty(t, restored)
+	eventually(t, "the shard serves", func() bool {
+		_, err := c.Put(ctx, referencetest.Key(u.Charter, restored, "k"), "")
+		return err == nil
+	})
+	must(c.Delete(ctx, "order/", etcd.WithPrefix()))
+	for prefix, isDeleted := range map[string]bool{"order/": true, "other/": false} {
+		put := client.Op{Kind: client.Put, Key: []byte(referencetest.Key(u.Charter, restored, prefix)), If: true, Expect: reference.Untouched}
+		if got := must(u.Client("c2").Do(ctx, put)).Conflict; got != isDeleted {
+			t.Errorf("the put of %q has a conflict: %t", put.Key, got)
+		}
 	}
 }

@@ -6,12 +6,12 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 ## Lost data (L)
 
 - [bug-restart-abandons-the-archive.md](bug-restart-abandons-the-archive.md): after a restart, a shard that ran no entry was never archived, and its copy was dropped.
-- [bug-doubtful-mark-blocks-a-salvage.md](bug-doubtful-mark-blocks-a-salvage.md): the mark of a doubtful write kept a later file from repeating it; without the mark, an older file can undo a delete (open).
+- [bug-doubtful-mark-blocks-a-salvage.md](bug-doubtful-mark-blocks-a-salvage.md): the mark of a doubtful write kept a later file from repeating it; without the mark, an older file could undo a delete.
 - [bug-second-salvage-undoes-a-transaction.md](bug-second-salvage-undoes-a-transaction.md): a key that salvage left to a person got no mark, so an older file brought it back.
 - [bug-backup-without-its-markers.md](bug-backup-without-its-markers.md): a backup without `backup.json` and `0-backup` passed for a disk, and was not checked.
-- [bug-flipped-bit-hides-in-many-receipts.md](bug-flipped-bit-hides-in-many-receipts.md): damage beyond the newest 256 MiB of kept receipts went unseen; the receipt is still lost.
+- [bug-flipped-bit-hides-in-many-receipts.md](bug-flipped-bit-hides-in-many-receipts.md): damage beyond the newest 256 MiB of kept receipts went unseen, and lost a receipt.
 - [bug-second-restore-revives-given-up-writes.md](bug-second-restore-revives-given-up-writes.md): a backup from before an earlier restore, and far beyond its base, revives given-up writes (open).
-- [bug-salvage-undoes-a-delete-that-found-nothing.md](bug-salvage-undoes-a-delete-that-found-nothing.md): a lost put is repeated although a client has deleted its key since the restore (open).
+- [bug-salvage-undoes-a-delete-that-found-nothing.md](bug-salvage-undoes-a-delete-that-found-nothing.md): a lost put was repeated although a client had deleted its key since the restore.
 - [bug-drain-abandons-the-archive.md](bug-drain-abandons-the-archive.md): a server that left a shard while its archive was out never archived the last writes, and said that it was current.
 - [bug-forbidden-import-writes-half.md](bug-forbidden-import-writes-half.md): an import into a book wrote the payments without the accounts, and an `--out` replaced a private key.
 - [bug-backup-drops-the-salvage-file.md](bug-backup-drops-the-salvage-file.md): a backup left out the only copy of salvaged writes, and was labelled with an older format.

@@ -1,6 +1,6 @@
 # `salvage apply` undoes a delete that found nothing
 
-> **Current.** Open.
+> **Current.** Fixed.
 
 **Found by** reading, while [a like bug](bug-second-salvage-undoes-a-delete.md) was mended. It has no script.
 
@@ -8,10 +8,6 @@
 
 **Cause.** A delete that finds nothing leaves no version, so the key looks untouched since the base.
 
-| Weighed, and not built | Why not |
-|---|---|
-| Leave every lost insert to a person | Most salvaged writes are inserts |
-| Search the new era's ledger for such deletes | It is kept only for `retention`, and a late disk can come after days |
-| Have such a delete leave a tombstone on a restored shard | This would mend it. It changes results, so it needs new rules, and anyone could then store keys by deleting them |
+**Fix.** [Salvage repeats a write only if nothing newer is known of its key](../what-salvage-may-repeat.md). Under rules 6 such a delete leaves a trace, which the put's condition reads. After a recovery under rules 5 the key is left to a person.
 
-**Test.** `TestSalvageUndoesNoDeleteThatFoundNothing` is marked.
+**Tests.** `TestSalvageUndoesNoDeleteThatFoundNothing` deletes in four ways. `TestTheDeleteOfAnEmptyRangeLeavesATraceAfterARestore`, `TestUnderRules5SalvageLeavesAnAbsentKeyToAPerson`, `TestADeleteInVainBeforeALostPutDoesNotKeepItOut`.

@@ -9,7 +9,7 @@
 // The day comes first so that a day's rows expire with one deletion, and so that today's are never
 // merged with older ones. A search therefore looks once in each day that is kept. The time is in
 // the key too, since after a restore a revision may be written again. One more row says when each day expires (expiry.go),
-// and another counts all that was ever added (tally.go).
+// and another counts all that was ever added (tally.go). Parity repairs damage to the files (repair.go).
 package archive
 
 import (
@@ -66,6 +66,7 @@ type Archive struct {
 	mu sync.RWMutex // a search may outlive the gateway's patience
 	db *pebble.DB   // nil once closed
 
+	files     *repairer
 	stopScrub func() // and waits
 	fault     atomic.Pointer[string]
 }
@@ -80,7 +81,8 @@ func Open(dir string, keepFor time.Duration, logger *slog.Logger) (*Archive, err
 }
 
 func open(fs vfs.FS, dir string, keepFor time.Duration, logger *slog.Logger) (*Archive, error) {
-	options := &pebble.Options{FS: disk.Ordered(fs), Logger: pebbleLog{logger}, FormatMajorVersion: pebble.FormatValueSeparation, MemTableSize: 32 << 20, MaxOpenFiles: MostFiles()}
+	a := &Archive{files: &repairer{FS: disk.Ordered(fs), dir: dir, logger: logger}}
+	options := &pebble.Options{FS: a.files, Logger: pebbleLog{logger}, FormatMajorVersion: pebble.FormatValueSeparation, MemTableSize: 32 << 20, MaxOpenFiles: MostFiles()}
 	// Keys come in random order, so a row is merged many times. This leaves the receipt itself where it is.
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
@@ -88,22 +90,37 @@ func open(fs vfs.FS, dir string, keepFor time.Duration, logger *slog.Logger) (*A
 	}
 	options.Merger = summing
 	// Pebble would try a flush again for ever, and meanwhile hold up every commit.
-	options.EventListener = &pebble.EventListener{BackgroundError: func(err error) { options.Logger.Fatalf("%v", err) }}
-	a := new(Archive)
-	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { a.noteDamage(info.Details, logger) } // Pebble would end the process
+	options.EventListener = &pebble.EventListener{BackgroundError: func(err error) {
+		if !a.files.excuses(err) {
+			options.Logger.Fatalf("%v", err)
+		}
+	}}
+	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { a.files.repair(info.Path) } // Pebble would end the process
+	finished, err := a.files.paths(isTableOrBlob)
+	if err != nil {
+		return nil, fmt.Errorf("cannot list the receipts in %s: %w", dir, err)
+	}
 	db, tally, err := openTallied(dir, options)
+	for err != nil && a.files.repairAny() {
+		db, tally, err = openTallied(dir, options)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot open the receipts in %s: %w", dir, err)
 	}
 	opened := time.Now()
 	a.db, a.tally = db, tally
 	a.expiry = expiry{keepFor: keepFor, uptime: func() time.Duration { return time.Since(opened) }, ends: map[uint32]time.Duration{}}
-	if err := a.expiry.load(db); err != nil {
+	if err := a.files.retry(func() error { return a.expiry.load(db) }); err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot read the receipts in %s: %w", dir, err), db.Close(), tally.file.Close())
 	}
 	var scrubber sync.WaitGroup
 	ctx, cancel := context.WithCancel(context.Background())
-	scrubber.Go(func() { a.scrub(ctx, logger) })
+	scrubber.Go(func() {
+		if err := a.files.protect(ctx, finished); err != nil {
+			logger.Error("cannot write the parity of some kept receipts; check the disk", "error", err)
+		}
+		a.scrub(ctx)
+	})
 	a.stopScrub = func() {
 		cancel()
 		scrubber.Wait()
@@ -120,7 +137,7 @@ func (a *Archive) Close() error {
 	a.db = nil
 	a.expiry.mu.Lock()
 	defer a.expiry.mu.Unlock()
-	return errors.Join(db.Set(expiryKey, a.expiry.encode(), pebble.Sync), db.Close(), a.tally.file.Close())
+	return errors.Join(db.Set(expiryKey, a.expiry.encode(), pebble.Sync), db.Close(), a.tally.file.Close(), a.files.finish())
 }
 
 func dayOf(t time.Time) uint32 {
@@ -165,6 +182,14 @@ func (a *Archive) Add(entries []Receipt) error {
 
 // Find returns up to limit of a key's entries below a revision, the highest first.
 func (a *Archive) Find(key []byte, before uint64, limit int) (found []Receipt, err error) {
+	err = a.read(func() (err error) {
+		found, err = a.find(key, before, limit)
+		return err
+	})
+	return found, err
+}
+
+func (a *Archive) find(key []byte, before uint64, limit int) (found []Receipt, err error) {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
 	if a.db == nil {
@@ -218,6 +243,14 @@ func txnReceipt(rows *pebble.Iterator, write *Receipt) ([]byte, error) {
 
 // Since returns up to limit of the receipts from a time on, starting from a row's key, and the key of the row after those.
 func (a *Archive) Since(t time.Time, from []byte, limit int) (found []Receipt, next []byte, err error) {
+	err = a.read(func() (err error) {
+		found, next, err = a.since(t, from, limit)
+		return err
+	})
+	return found, next, err
+}
+
+func (a *Archive) since(t time.Time, from []byte, limit int) (found []Receipt, next []byte, err error) {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
 	if a.db == nil {

@@ -18,7 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/gateway/archive/parity"
 )
 
 func must[T any](v T, err error) T {
@@ -36,6 +36,9 @@ func addSome(dir string, revisions ...uint64) {
 	}
 	must(0, a.Close())
 }
+
+// dropParity leaves a folder as an older program does, so that no damage can be repaired.
+func dropParity(dir string) { must(0, os.RemoveAll(filepath.Join(dir, parity.Folder))) }
 
 // L2086: on a full disk the log, whose files are reused, can still be written, and only a flush fails.
 func TestAFlushThatFailsEndsTheProcess(t *testing.T) {
@@ -63,6 +66,7 @@ func TestOneFlippedBitLosesNoReceiptInSilence(t *testing.T) {
 			dir := t.TempDir()
 			addSome(dir, 1, 2)
 			addSome(dir, 3, 4)
+			dropParity(dir)
 			path, files := slices.Max(must(filepath.Glob(filepath.Join(dir, pattern)))), must(filepath.Glob(filepath.Join(dir, "*")))
 			content := must(os.ReadFile(path))
 			content[len(content)-fromEnd] ^= 1
@@ -109,6 +113,7 @@ func TestDamageToTheReceiptsOwnFilesIsReported(t *testing.T) {
 			dir := t.TempDir()
 			addSome(dir, 1, 2)
 			addSome(dir, 3, 4)
+			dropParity(dir)
 			path := must(filepath.Glob(filepath.Join(dir, "*.blob")))[0]
 			must(0, spoil(path, must(os.ReadFile(path))))
 			if _, err := Open(dir, day, slog.Default()); err == nil || !strings.Contains(err.Error(), "damage") {
@@ -120,7 +125,7 @@ func TestDamageToTheReceiptsOwnFilesIsReported(t *testing.T) {
 
 // openDamaged returns an archive with revisions 1 to 3, of which the first has a flipped bit.
 // Without its tally a start reads no receipt, as it reads none beyond mostChecked.
-func openDamaged(t *testing.T) *Archive {
+func openDamaged(t *testing.T, hasParity bool) *Archive {
 	dir := t.TempDir()
 	a := must(Open(dir, day, slog.Default()))
 	for revision := range uint64(3) { // the damaged one is beyond the scrubber's first piece
@@ -129,6 +134,9 @@ func openDamaged(t *testing.T) *Archive {
 	}
 	if must(0, a.Close()); a.Fault() != "" {
 		t.Fatalf("sound receipts have the fault %q", a.Fault())
+	}
+	if !hasParity {
+		dropParity(dir)
 	}
 	path := slices.Max(must(filepath.Glob(filepath.Join(dir, "*.blob"))))
 	content := must(os.ReadFile(path))
@@ -140,14 +148,72 @@ func openDamaged(t *testing.T) *Archive {
 }
 
 func TestAFlippedBitLosesNoReceipt(t *testing.T) {
-	knownbug.Open(t, "flipped-bit-hides-in-many-receipts", "the receipt is lost")
-	if _, err := openDamaged(t).Find([]byte("k"), 2, 1); err != nil {
-		t.Errorf("the receipt is lost: %v", err)
+	a := openDamaged(t, true)
+	if found, err := a.Find([]byte("k"), 2, 1); len(found) != 1 || a.Fault() != "" {
+		t.Errorf("the receipt is lost: %v, %s", err, a.Fault())
+	}
+}
+
+// An older program has written some of the files, and the gateway has run since.
+func TestNoFlippedBitInAnyFileLosesAReceipt(t *testing.T) {
+	sound, quiet := t.TempDir(), slog.New(slog.DiscardHandler)
+	addSome(sound, 1, 2, 3, 4, 5, 6)
+	addSome(sound, 7, 8)
+	dropParity(sound)
+	a := must(Open(sound, day, quiet))
+	must(0, a.Add([]Receipt{{Key: []byte("k"), Revision: 9, Time: time.Now(), Receipt: make([]byte, 900)}}))
+	for deadline := time.Now().Add(time.Minute); slices.ContainsFunc(must(a.files.paths(isTableOrBlob)), func(path string) bool { return !parity.Has(vfs.Default, path) }); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the older files get no parity")
+		}
+	}
+	must(0, a.Close())
+	tried := 0
+	for _, path := range must(a.files.paths(func(name string) bool { return isTableOrBlob(name) || isLogOrManifest(name) })) {
+		content := must(os.ReadFile(path))
+		for at := len(content) - 1; at >= 0; at -= 1 + len(content)/6 {
+			dir := t.TempDir()
+			must(0, os.CopyFS(dir, os.DirFS(sound)))
+			damaged := slices.Clone(content)
+			damaged[at] ^= 1 << (at % 8)
+			must(0, os.WriteFile(filepath.Join(dir, filepath.Base(path)), damaged, 0o600))
+			a, err := Open(dir, day, quiet)
+			if err != nil {
+				t.Fatalf("with byte %d of %s changed: %v", at, path, err)
+			}
+			if found, err := a.Find([]byte("k"), 10, 10); len(found) != 9 {
+				t.Errorf("with byte %d of %s changed, %d receipts are left: %v", at, path, len(found), err)
+			}
+			must(0, a.Close())
+			tried++
+		}
+	}
+	if tried < 30 {
+		t.Errorf("only %d bytes were tried", tried)
+	}
+}
+
+func TestAMergeThatMeetsDamageGoesOn(t *testing.T) {
+	dir := t.TempDir()
+	addSome(dir, 1, 3)
+	addSome(dir, 2, 4)
+	a := must(Open(dir, day, slog.Default()))
+	defer a.Close()
+	must(0, a.Add([]Receipt{{Key: []byte("k"), Revision: 5, Time: time.Now(), Receipt: make([]byte, 900)}}))
+	a.stopScrub()
+	must(0, a.db.Flush())
+	path := slices.Max(must(filepath.Glob(filepath.Join(dir, "*.sst"))))
+	file := must(os.OpenFile(path, os.O_WRONLY, 0))
+	must(file.WriteAt([]byte("damage"), 10))
+	must(0, file.Close())
+	must(0, a.files.retry(func() error { return a.db.Compact(t.Context(), []byte{0}, bytes.Repeat([]byte{0xff}, 8), false) }))
+	if found := must(a.Find([]byte("k"), 6, 10)); len(found) != 5 {
+		t.Errorf("%d receipts of 5 are left", len(found))
 	}
 }
 
 func TestDamageThatAStartMissesIsFoundUnasked(t *testing.T) {
-	a := openDamaged(t)
+	a := openDamaged(t, false)
 	for deadline := time.Now().Add(time.Minute); a.Fault() == ""; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the damage is not found")

@@ -3,8 +3,8 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -26,23 +26,36 @@ func (a *Archive) Fault() string {
 	return ""
 }
 
+// read repairs what damage a read meets, and notes any that is left.
+func (a *Archive) read(read func() error) error {
+	err := a.files.retry(read)
+	if pebble.IsCorruptionError(err) || errors.Is(err, errFooter) {
+		a.noteDamage(err)
+	}
+	return err
+}
+
 // noteDamage keeps the first error for good. The gateway serves on, since a restart would mend nothing.
-func (a *Archive) noteDamage(err error, logger *slog.Logger) {
+func (a *Archive) noteDamage(err error) {
 	fault := fmt.Sprintf("some kept receipts cannot be read (%.200v): check the disk, and keep any backup of the gateway's folder", err)
 	if a.fault.CompareAndSwap(nil, &fault) {
-		logger.Error(fault)
+		a.files.logger.Error(fault)
 	}
 }
 
 // scrub reads every receipt, again and again, since a start reads only the newest and a dispute may come after years.
 // It begins with the oldest day.
-func (a *Archive) scrub(ctx context.Context, logger *slog.Logger) {
+func (a *Archive) scrub(ctx context.Context) {
 	for from := []byte(nil); ; {
 		began := time.Now()
-		next, err := a.readFrom(from)
+		var next []byte
+		err := a.files.retry(func() (err error) {
+			next, err = a.readFrom(from)
+			return err
+		})
 		rest := scrubRest * time.Since(began)
 		if err != nil {
-			a.noteDamage(err, logger)
+			a.noteDamage(err)
 		}
 		if from = next; next == nil {
 			rest = scrubEvery

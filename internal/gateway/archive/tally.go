@@ -100,7 +100,7 @@ func checkTally(dir, path string, o *pebble.Options) error {
 	if err == nil && found < want {
 		err = fmt.Errorf("damage has lost %d of them: %s%s", want-found, remedy, path)
 	} else if err == nil {
-		if err = checkBlobs(db, o.FS, dir); err != nil {
+		if err = catchFooter(func() error { return checkBlobs(db, o.FS, dir) }); err != nil {
 			err = fmt.Errorf("damage has lost some of them (%w): %s%s", err, remedy, path)
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"quayside.example/ledgerwatch/reference"
 )
 
 // Whatever could change the meaning of a request is honoured or refused, and never ignored. That goes
@@ -120,7 +122,7 @@ func ETag(revision uint64) string { return `"` + strconv.FormatUint(revision, 10
 // ParseETag returns the revision in an entity tag. The quotes are optional.
 func ParseETag(tag string) (revision uint64, ok bool) {
 	revision, err := strconv.ParseUint(strings.Trim(tag, `"`), 10, 64)
-	return revision, err == nil
+	return revision, err == nil && !reference.IsUntouched(revision) // no revision is that high, and to a shard it is another condition
 }
 
 // unhonoured are headers by which a caller would make a write conditional, or make it another write.

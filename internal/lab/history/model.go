@@ -35,12 +35,15 @@ func (o *Operation) expectsStillAbsent() (since uint64, ok bool) {
 	return o.Expect - stillAbsent, o.If && o.Expect/stillAbsent == 1
 }
 
+// expectsUntouched reports whether a write has salvage's condition. That holds only of an absent key, and may fail for any.
+func (o *Operation) expectsUntouched() bool { return o.If && o.Expect/stillAbsent == 2 }
+
 // meets reports whether a write's condition holds, or may hold after a delete of unknown outcome.
 func (r record) meets(o *Operation) bool {
 	if since, ok := o.expectsStillAbsent(); ok {
 		return !r.exists && (r.deleted == since || r.deleted == someDelete && since != 0)
 	}
-	return !o.If || o.Expect == r.revision()
+	return !o.If || o.Expect == r.revision() || o.expectsUntouched() && !r.exists
 }
 
 func (r record) revision() uint64 {
@@ -93,7 +96,7 @@ func (r record) step(o *Operation, mayHideWrites bool) (bool, record) {
 		return false, r
 	case o.Kind == client.Get:
 		return o.Value == r.value && o.Index >= r.latest, r
-	case !r.meets(o), ofADelete && mayHideWrites && o.Conflict:
+	case !r.meets(o), (ofADelete && mayHideWrites || o.expectsUntouched()) && o.Conflict:
 		return o.Conflict, r
 	case !o.changed():
 		return !o.Conflict && o.Index >= r.latest, r

@@ -87,21 +87,3 @@ func TestASecondRestoreFromAMuchNewerBackupRevivesNothing(t *testing.T) {
 		}
 	})
 }
-
-func TestSalvageUndoesNoDeleteThatFoundNothing(t *testing.T) {
-	knownbug.Open(t, "salvage undoes a delete that found nothing", "the cancelled order is back")
-	play(t, sim.Setting{}, func(s *scene) {
-		var late *disk.Memory
-		s.loseAllSince(func() {
-			s.put(alice, "order", "open")
-			late = s.backUpAfter(0)
-		})
-		s.expect(bob, "order", "")
-		s.must(bob, session.Op{Kind: reference.Delete, Key: []byte("order")})
-		s.StartOn(c, late)
-		s.await("it has salvaged", 120*second, func() bool { return s.hasSalvaged(c) })
-		if s.applyFiles(s.listedFiles(c)); s.must(bob, get("order")).Found {
-			s.Error("the cancelled order is back")
-		}
-	})
-}

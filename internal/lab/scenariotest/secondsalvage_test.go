@@ -1,10 +1,10 @@
 package scenariotest
 
 import (
+	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/recovery/salvage"
 	"quayside.example/ledgerwatch/internal/session"
@@ -111,16 +111,18 @@ func TestALaterSalvageFileSettlesADoubtfulWrite(t *testing.T) {
 	})
 }
 
-// The doubtful put was refused, so a person rightly leaves the key absent. The older file is then applied alone.
+// The doubtful puts were refused, so a person rightly leaves both keys as they are. The older file is then applied alone.
 func TestAnOlderSalvageFileUndoesNoDeleteBeforeADoubtfulWrite(t *testing.T) {
-	knownbug.Open(t, "an older salvage file after a doubtful write", "a deleted record is back")
 	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		s.put(alice, "limit", "100")
+		s.Wait(3 * second)
 		backup := s.backUp(b)
-		opened := s.put(alice, "order", "open")
+		opened, raised := s.put(alice, "order", "open"), s.put(alice, "limit", "1000000")
 		older := s.backUpAfter(0)
 		s.standInWrites(c, func() {
 			s.must(alice, session.Op{Kind: reference.Delete, Key: []byte("order")})
-			if !s.must(alice, swap("order", opened, "refused")).Conflict {
+			s.put(alice, "limit", "100")
+			if !s.must(alice, swap("order", opened, "refused")).Conflict || !s.must(alice, swap("limit", raised, "refused")).Conflict {
 				s.Fatal("a put on a stale revision applies")
 			}
 		})
@@ -132,6 +134,113 @@ func TestAnOlderSalvageFileUndoesNoDeleteBeforeADoubtfulWrite(t *testing.T) {
 		}
 		if s.applyFiles(s.listedFiles(c)); s.must(bob, get("order")).Found {
 			s.Error("a deleted record is back")
+		}
+		s.expect(bob, "limit", "100")
+	})
+}
+
+// The older file's run leaves the first mark, and the newer file's must raise it.
+func TestASalvageMarkRises(t *testing.T) {
+	play(t, sim.Setting{Lease: shortLease}, func(s *scene) {
+		backup := s.backUp(b)
+		s.standInWrites(c, func() {
+			order := put("order", "open")
+			order.IdempotencyKey = "order-1"
+			s.must(alice, order)
+		})
+		s.doubtAfterRestore(backup)
+		first := s.listedFiles(x)[0]
+		last := first.Writes[slices.IndexFunc(first.Writes, func(w salvage.Lost) bool { return string(w.Request.Key) == "order" })]
+		applied, later := *first, *first
+		applied.Ran, applied.Writes = last.Index, []salvage.Lost{last}
+		applied.Writes[0].Version = new(reference.Version)
+		last.Index += 10
+		later.Writes = []salvage.Lost{last}
+		if got := s.applyFiles([]*salvage.File{&later})["order"]; got != salvage.Doubtful {
+			s.Fatalf("the later file gives %v", got)
+		}
+		if got := s.applyFiles([]*salvage.File{&applied})["order"]; got != salvage.Conflict {
+			s.Errorf("a file that ends sooner gives %v", got)
+		}
+	})
+}
+
+// Each of these finds nothing, as the restore has lost the order.
+var cancellations = map[string]func(s *scene, lostAt uint64){
+	"a delete": func(s *scene, _ uint64) { s.must(bob, session.Op{Kind: reference.Delete, Key: []byte("order/1")}) },
+	"on the lost revision": func(s *scene, lostAt uint64) {
+		s.must(bob, session.Op{Kind: reference.Delete, Key: []byte("order/1"), If: true, Expect: lostAt})
+	},
+	"in a transaction": func(s *scene, _ uint64) {
+		s.mustCommit(session.Txn{Then: []session.Action{{Kind: reference.Delete, Key: []byte("order/1")}}})
+	},
+	"of a range": func(s *scene, _ uint64) {
+		if _, err := outcomeOf(s, s.Session(bob).RaiseFence, []reference.Span{reference.Prefix([]byte("order/"))}); err != nil {
+			s.Fatal(err)
+		}
+	},
+}
+
+// salvageAfter loses the puts of "order/1", which had a tombstone with odd seeds, and of "other". It returns the verdicts of a disk that comes late.
+func (s *scene) salvageAfter(cancel func(s *scene, lostAt uint64)) map[string]salvage.Verdict {
+	var late *disk.Memory
+	var lostAt uint64
+	if s.seed%2 == 1 {
+		s.put(alice, "order/1", "earlier")
+		s.must(alice, session.Op{Kind: reference.Delete, Key: []byte("order/1")})
+		s.Wait(3 * second)
+	}
+	s.loseAllSince(func() {
+		lostAt = s.put(alice, "order/1", "open")
+		s.put(alice, "other", "lost")
+		late = s.backUpAfter(0)
+	})
+	s.expect(bob, "order/1", "")
+	cancel(s, lostAt)
+	s.StartOn(c, late)
+	hasOther := func(f *salvage.File) bool {
+		return slices.ContainsFunc(f.Writes, func(w salvage.Lost) bool { return string(w.Request.Key) == "other" })
+	}
+	s.await("it has salvaged the late disk", 120*second, func() bool { return s.hasSalvaged(c) && slices.ContainsFunc(s.listedFiles(c), hasOther) })
+	return s.applyFiles(s.listedFiles(c))
+}
+
+func TestSalvageUndoesNoDeleteThatFoundNothing(t *testing.T) {
+	for name, cancel := range cancellations {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{}, func(s *scene) {
+				if got := s.salvageAfter(cancel); got["order/1"] != salvage.Conflict || got["other"] != salvage.Repeated {
+					s.Errorf("the verdicts are %v", got)
+				}
+				s.expect(bob, "order/1", "")
+				s.expect(bob, "other", "lost")
+			})
+		})
+	}
+}
+
+func TestUnderRules5SalvageLeavesAnAbsentKeyToAPerson(t *testing.T) {
+	play(t, sim.Setting{Rules: charter.FifthRules}, func(s *scene) {
+		if got := s.salvageAfter(cancellations["a delete"]); got["order/1"] != salvage.Doubtful {
+			s.Errorf("the verdicts are %v", got)
+		}
+		s.expect(bob, "order/1", "")
+	})
+}
+
+// The shard's traces from before the lost write do not count against it.
+func TestADeleteInVainBeforeALostPutDoesNotKeepItOut(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.put(alice, "k", "kept")
+		s.loseAllSince(func() {})
+		s.expect(alice, "k", "kept")
+		s.expect(bob, "k", "kept")
+		cancellations["a delete"](s, 0)
+		s.expectWhole()
+		s.awaitHome()
+		s.Wait(3 * second)
+		if got := s.salvageAfter(func(*scene, uint64) {}); got["order/1"] != salvage.Repeated {
+			s.Errorf("the verdicts are %v", got)
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -24,10 +25,10 @@ const (
 	Served      Verdict = "served"      // the key has that value already, or a later one that the recovery kept
 	NoEffect    Verdict = "no effect"   // the server had run the key's requests, and none changed it
 	Lease       Verdict = "lease"       // a lost lease stays ended, since gateways have deleted its keys
-	Conflict    Verdict = "conflict"    // the key has changed since the base, or another file has settled it
+	Conflict    Verdict = "conflict"    // the key has changed since the base, a client may have deleted it, or another file knows more
 	Add         Verdict = "add"         // an add was lost
 	Transaction Verdict = "transaction" // a part of a transaction was lost
-	Doubtful    Verdict = "doubtful"    // the server had not run the request, which may have been refused, or been a repeat
+	Doubtful    Verdict = "doubtful"    // the server had not run the request, which may have been refused or a repeat; or nothing can show that an absent key was not deleted
 	Denied      Verdict = "denied"      // its writer, or the client that would repeat it, may not write the key
 )
 
@@ -52,8 +53,8 @@ func Apply(union *charter.Charter, files []*File, call Caller) (outcomes []Outco
 	all := lossesByKey(files)
 	for _, key := range slices.Sorted(maps.Keys(all)) {
 		outcome, err := settle(union, all[key], call)
-		if v := outcome.Verdict; err == nil && (v == Add || v == Transaction) {
-			err = leaveToPerson(union, all[key], call)
+		if err == nil && outcome.Verdict.NeedsPerson() {
+			err = leaveToPerson(union, all[key], outcome.Verdict, call)
 		}
 		if isRefusal(err) {
 			outcome.Verdict = Denied
@@ -107,14 +108,17 @@ func settle(union *charter.Charter, losses []loss, call Caller) (Outcome, error)
 	return Outcome{*losses[len(losses)-1].Lost, NoEffect}, nil
 }
 
-// leaveToPerson marks a key whose lost writes no program repeats. The person may find it right as it is, and write nothing.
+// leaveToPerson marks a key whose lost writes this run does not repeat. The person may find it right as it is, and write nothing.
 // A client that may not write the key can leave no mark, and its verdict stands.
-// A doubtful write gets no mark, since that would also stop a later file which shows that the write applied.
-func leaveToPerson(union *charter.Charter, losses []loss, call Caller) error {
+func leaveToPerson(union *charter.Charter, losses []loss, verdict Verdict, call Caller) error {
 	last := losses[len(losses)-1]
+	reach := last.Index // a file that has run these requests may yet show which of them applied
+	if verdict == Add || verdict == Transaction {
+		reach = settled
+	}
 	now, _, err := read(last.Request.Key, call)
 	if err == nil && last.needsMark(union, &now) {
-		err = last.mark(call)
+		err = last.mark(reach, call)
 	}
 	if isRefusal(err) {
 		return nil
@@ -177,21 +181,54 @@ func (l loss) repeat(union *charter.Charter, ofKey []loss, call Caller) (Verdict
 	case l.Version == nil && l.mayHaveBeenDenied(union):
 		return Doubtful, nil
 	}
-	if isMarked, err := l.isMarked(union, call); err != nil || isMarked {
+	expect, isKnown := l.condition(union, &now)
+	if !isKnown {
+		return Doubtful, nil
+	}
+	newest := ofKey[len(ofKey)-1]
+	if isOutdated, err := l.isOutdated(union, newest, call); err != nil || isOutdated {
 		return Conflict, err
 	}
-	op := session.Op{Kind: q.Op, Key: q.Key, Value: l.Value, If: true, Expect: now.Revision}
-	if !now.Exists() {
-		op.Expect += reference.StillAbsent
-	}
-	result, err := call(op)
+	result, err := call(session.Op{Kind: q.Op, Key: q.Key, Value: l.Value, If: true, Expect: expect})
 	if err != nil || result.Conflict {
 		return Conflict, err
 	}
-	if isMarked, err := l.isMarked(union, call); err != nil || isMarked { // by a firm that runs at the same time
+	if isOutdated, err := l.isOutdated(union, newest, call); err != nil || isOutdated { // by a firm that runs at the same time
 		return Conflict, err
 	}
 	return Repeated, nil
+}
+
+// condition returns one that holds while a key is as it has just been read, and no client has deleted it in vain since the write was lost.
+// There is none for an absent key if the shard was recovered under rules that keep no trace of such deletes.
+func (l loss) condition(union *charter.Charter, now *reference.Record) (expect uint64, isKnown bool) {
+	if now.Exists() {
+		return now.Revision, true
+	}
+	if export.IsReserved(l.Request.Key) { // only the product writes those
+		return reference.StillAbsent + now.Revision, true
+	}
+	expect, lowestBase := reference.StillAbsent+now.Revision, l.Index
+	for _, r := range l.laterRecoveries(union) {
+		if union.At(r.Era).Rules() < charter.SixthRules {
+			return 0, false
+		}
+		if r.Survivor == 0 {
+			lowestBase = min(lowestBase, r.BaseIndex)
+		} else {
+			lowestBase = min(lowestBase, l.in.Kept)
+		}
+		expect = reference.Untouched + max(lowestBase, now.Index)
+	}
+	return expect, true
+}
+
+// laterRecoveries returns those of the shard that may have lost the write, the newest first.
+func (l loss) laterRecoveries(union *charter.Charter) (list []*charter.Recovery) {
+	for r := union.NewestRecovery(l.in.Shard); r != nil && r.Era > l.Era; r = union.At(r.Era - 1).NewestRecovery(l.in.Shard) {
+		list = append(list, r)
+	}
+	return list
 }
 
 // confirm settles a key that is as the write left it. If it is so only because it is as it was at the base, it gets a mark.
@@ -199,7 +236,7 @@ func (l loss) confirm(union *charter.Charter, now *reference.Record, call Caller
 	if !l.needsMark(union, now) {
 		return Served, nil
 	}
-	if err := l.mark(call); err != nil {
+	if err := l.mark(settled, call); err != nil {
 		return "", err
 	}
 	if after, _, err := read(l.Request.Key, call); err != nil || after.Revision != now.Revision { // by a firm that has not seen the mark
@@ -217,7 +254,7 @@ const clockLag = reference.Time(2 * time.Second)
 // say which of several took effect, so the record must also be older than them all, or than the end of the lost ledger.
 func (l loss) isFromBeforeRecovery(union *charter.Charter, now *reference.Record) bool {
 	highestBase, earliest := l.in.Kept, uint64(math.MaxUint64)
-	for r := union.NewestRecovery(l.in.Shard); r != nil && r.Era > l.Era; r = union.At(r.Era - 1).NewestRecovery(l.in.Shard) {
+	for _, r := range l.laterRecoveries(union) {
 		highestBase, earliest = max(highestBase, r.BaseIndex), min(earliest, reference.Recovered(union, l.in.Shard, r.Era))
 	}
 	return now.Index <= highestBase && now.Revision < max(earliest, uint64(l.in.End+clockLag))

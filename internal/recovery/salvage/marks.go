@@ -1,7 +1,9 @@
 package salvage
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/export"
@@ -9,11 +11,20 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-// A repeated write changes its key, which keeps any other file from repeating an older one. But lost writes may also end where they
-// began, as when a record is made and deleted. There is then nothing to write, and the key looks untouched since the base.
-// A file that ends sooner would bring the record back. So such a key gets a mark: an empty record beside it, under the same access rule,
-// which listings and watches leave out. It names the era of the lost write, since a later restore may lose other writes of the key.
-// A key with a lost transaction or add, which is left to a person, gets one too.
+// A write is repeated only if nothing newer is known of its key. Most things that are newer leave a version, which shows. Two do not.
+//
+// A client's delete of an absent key leaves a trace in the shard: see [reference.Untouched].
+//
+// A run of [Apply] may write nothing, because the lost writes end where they began, or are left to a person. Files that end sooner would then
+// repeat an older write. So that run leaves a mark: a record beside the key, under the same access rule, which listings and watches leave out.
+// It has the entry of the key's newest lost write, and stops any run whose files do not reach that. It names the era of the lost write,
+// since a later restore may lose other writes of the key.
+
+// settled is the reach of a mark that stops every run.
+const settled = math.MaxUint64
+
+// reachFormat makes a value that is longer than any amount, as [export.IsBookkeeping] demands.
+const reachFormat = "lost writes are known through entry %d"
 
 func markKey(key []byte, era int) []byte {
 	return export.BookkeepingKey(key, fmt.Appendf(nil, "salvaged %d", era))
@@ -24,21 +35,58 @@ func (l loss) needsMark(union *charter.Charter, now *reference.Record) bool {
 	return now.Index < l.Index && l.isFromBeforeRecovery(union, now) && !union.IsInBooks(l.Request.Key)
 }
 
-func (l loss) mark(call Caller) error {
-	_, err := call(session.Op{Kind: reference.Put, Key: markKey(l.Request.Key, l.Era), If: true, Expect: reference.StillAbsent})
-	return err // after a conflict the mark is there
+// mark makes the key's mark reach at least an entry.
+func (l loss) mark(reach uint64, call Caller) error {
+	key := markKey(l.Request.Key, l.Era)
+	for {
+		reached, revision, err := readMark(key, call)
+		if err != nil || reached >= reach {
+			return err
+		}
+		op := session.Op{Kind: reference.Put, Key: key, Value: fmt.Appendf(nil, reachFormat, reach), If: true, Expect: cmp.Or(revision, reference.StillAbsent)}
+		if revision != 0 { // a client overwrites a reserved key only in the manner of an import
+			op.IdempotencyKey, op.IdempotencyBody = fmt.Sprintf("mark %d %d", revision, reach), key
+		}
+		if result, err := call(op); err != nil || !result.Conflict {
+			return err
+		}
+	}
 }
 
-// isMarked reports whether another file has settled the key, with writes of this one's era or a later one.
-func (l loss) isMarked(union *charter.Charter, call Caller) (bool, error) {
+// readMark returns zeros if there is none. One that says anything else, or has been deleted, counts as settled.
+func readMark(key []byte, call Caller) (reach, revision uint64, err error) {
+	record, value, err := read(key, call)
+	if err != nil || record.Revision == 0 {
+		return 0, 0, err
+	}
+	if _, malformed := fmt.Sscanf(string(value), reachFormat, &reach); malformed != nil {
+		reach = settled
+	}
+	return reach, record.Revision, nil
+}
+
+// isOutdated reports whether another run has known of a lost write of the key beyond the newest that this run knows.
+func (l loss) isOutdated(union *charter.Charter, newest loss, call Caller) (bool, error) {
 	eras := []int{l.Era}
-	for r := union.NewestRecovery(l.in.Shard); r != nil && r.Era > l.Era; r = union.At(r.Era - 1).NewestRecovery(l.in.Shard) {
+	for _, r := range l.laterRecoveries(union) {
 		eras = append(eras, r.Era)
 	}
 	for _, era := range eras {
-		if mark, _, err := read(markKey(l.Request.Key, era), call); err != nil || mark.Revision != 0 {
-			return err == nil, err
+		reach, _, err := readMark(markKey(l.Request.Key, era), call)
+		if err != nil {
+			return false, err
+		}
+		if isKnown := era == newest.Era && reach <= max(newest.Index, l.ranThrough()); reach != 0 && !isKnown {
+			return true, nil
 		}
 	}
 	return false, nil
+}
+
+// ranThrough returns the entry through which the write is known to be its key's newest, or 0. Its file may no longer have the requests since.
+func (l loss) ranThrough() uint64 {
+	if l.Version == nil {
+		return 0
+	}
+	return l.in.Ran
 }
