@@ -87,3 +87,5 @@ Five model-run readers, none of whom wrote the changes, read the existing tests 
 **The model of a key** in the oracle has learnt salvage's new condition, `Untouched`. A put with it may succeed only if the key is absent, and may always conflict. No other condition changed.
 
 **Three tests of damaged receipts** demand that damage is reported. Parity now repairs that damage, so they first delete the parity, and are otherwise the same. `TestNoFlippedBitInAnyFileLosesAReceipt` demands the repair.
+
+**`TestCopiesThatAnEarlierReleaseHasFrozenAreSalvaged`** demanded that two lost inserts are repeated after a restore under earlier rules, where that can undo a delete. It now demands `doubtful` first, and then all that it did before, with the operator's word that nothing was deleted.

@@ -18,7 +18,7 @@ The mark is instead compared with *how far the run's files reach*. A file that h
 
 | Option | Result |
 |---|---|
-| Leave every lost insert to a person | Safe, but most salvaged writes are inserts. It is what a recovery under rules 5 now gets |
+| Leave every lost insert to a person | Safe, but most salvaged writes are inserts. It is what a recovery under rules 5 now gets. The person can answer for all keys at once, with `--none-deleted` |
 | Search the new era's ledger | It is kept only for `retention`, and a late disk can come after days |
 | The client writes a mark after such a delete | Not built. It needs no rules, but is not atomic with the delete, fails at a quota, and stores 1 KiB for ever each time |
 | The delete leaves a tombstone | Not built. Watches and histories would show a delete of nothing, and a client that may only create could no longer make the key |

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -10,6 +12,7 @@ import (
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/wire"
 )
 
 func TestRevertDeletesNothingThatTheReaderOfItsLinesCouldNotSee(t *testing.T) {
@@ -27,6 +30,26 @@ func TestRevertDeletesNothingThatTheReaderOfItsLinesCouldNotSee(t *testing.T) {
 	sh.ok("put doc/new bad")
 	exit, said, _ := sh.try("revert --prefix doc/ --export morning --apply")
 	if got := strings.Fields(sh.ok("list --values")); exit != exitConflict || strings.Join(got, " ") != "doc/secret/a hidden doc/shared good" {
+		t.Errorf("it ends with %d, leaves %q, and says %s", exit, got, said)
+	}
+}
+
+// This union's rules say nothing of what that one's hid.
+func TestRevertDeletesNothingForTheLinesOfAnotherUnion(t *testing.T) {
+	sh, u := unionShell(t)
+	sh.ok("put doc/shared good")
+	sh.ok("export --prefix doc/ --format jsonl --out lines")
+	lines, err := os.ReadFile("lines")
+	if err == nil {
+		err = os.WriteFile("lines", bytes.ReplaceAll(lines, []byte(u.Charter.Union().String()), []byte(wire.Sum(nil).String())), 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	sh.ok("put doc/secret hidden")
+	sh.ok("put doc/shared bad")
+	exit, said, _ := sh.try("revert --prefix doc/ --export lines --apply")
+	if got := strings.Fields(sh.ok("list --values")); exit != exitConflict || strings.Join(got, " ") != "doc/secret hidden doc/shared good" {
 		t.Errorf("it ends with %d, leaves %q, and says %s", exit, got, said)
 	}
 }

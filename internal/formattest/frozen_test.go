@@ -37,14 +37,20 @@ func TestCopiesThatAnEarlierReleaseHasFrozenAreSalvaged(t *testing.T) {
 		return lab.AtHome(status)
 	})
 
-	ctx, got := labtest.Context(t), map[string]salvage.Verdict{}
-	for _, o := range must(salvage.Apply(c.Charter(), files, func(op client.Op) (*client.Result, error) { return c.Do(ctx, op) })) {
-		if o.Verdict != salvage.Served {
-			got[string(o.Request.Key)] = o.Verdict
+	ctx := labtest.Context(t)
+	for _, want := range []salvage.Verdict{salvage.Doubtful, salvage.Repeated} { // the rules of that restore kept no trace of deletes
+		got := map[string]salvage.Verdict{}
+		for _, o := range must(salvage.Apply(c.Charter(), files, func(op client.Op) (*client.Result, error) { return c.Do(ctx, op) })) {
+			if o.Verdict != salvage.Served {
+				got[string(o.Request.Key)] = o.Verdict
+			}
 		}
-	}
-	if want := map[string]salvage.Verdict{"run": salvage.Repeated, "unrun": salvage.Repeated}; !maps.Equal(got, want) {
-		t.Errorf("the verdicts are %v", got)
+		if !maps.Equal(got, map[string]salvage.Verdict{"run": want, "unrun": want}) {
+			t.Errorf("the verdicts are %v, and should be %v", got, want)
+		}
+		for _, f := range files {
+			f.IsUndeleted = true
+		}
 	}
 	for _, key := range []string{"kept", "run", "unrun", "since"} {
 		if r := must(c.Get(ctx, []byte(key))); string(r.Value) != key {

@@ -37,3 +37,8 @@ func (r *readers) saw(key []byte) {
 func (r readers) mayLack(key []byte) bool {
 	return slices.ContainsFunc(r, func(spans reference.Spans) bool { return !spans.Has(key) })
 }
+
+// knowsRulesOf reports whether a union is the charter's, or one that it succeeds. Any other may have hidden any key from its reader.
+func knowsRulesOf(c *charter.Charter, union string) bool {
+	return c != nil && (c.Union().String() == union || knowsRulesOf(c.Predecessor(), union))
+}

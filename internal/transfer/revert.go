@@ -161,9 +161,11 @@ func (p *planner) readExport(in *bufio.Reader) (err error) {
 		origin, err = p.readSigned(in, take)
 	} else if origin, err = readLines(in, take); origin.ID != "" { // it was exported, and not written by hand
 		isOwn := origin.Union == p.charter().Union().String()
+		isKnown := knowsRulesOf(p.charter(), origin.Union)
 		p.mayLack = func(r *gateway.Record) bool {
 			isOlder := isOwn && r.Created <= newest // and so would be in the file, unless its line was taken out
-			return !isDeleted[string(r.Key())] && (isOlder || !strings.HasPrefix(origin.ID, archivesID) && readers.mayLack(r.Key()))
+			mayBeHidden := !strings.HasPrefix(origin.ID, archivesID) && (!isKnown || readers.mayLack(r.Key()))
+			return !isDeleted[string(r.Key())] && (isOlder || mayBeHidden)
 		}
 	}
 	switch {

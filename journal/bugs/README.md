@@ -5,6 +5,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Lost data (L)
 
+- [bug-revert-deletes-hidden-keys-after-a-move.md](bug-revert-deletes-hidden-keys-after-a-move.md): a revert to the JSON lines of another union deleted keys that those could not show.
 - [bug-restart-abandons-the-archive.md](bug-restart-abandons-the-archive.md): after a restart, a shard that ran no entry was never archived, and its copy was dropped.
 - [bug-doubtful-mark-blocks-a-salvage.md](bug-doubtful-mark-blocks-a-salvage.md): the mark of a doubtful write kept a later file from repeating it; without the mark, an older file could undo a delete.
 - [bug-second-salvage-undoes-a-transaction.md](bug-second-salvage-undoes-a-transaction.md): a key that salvage left to a person got no mark, so an older file brought it back.
@@ -148,7 +149,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 ## Wrong answers (W)
 
 - [bug-revert-denies-its-own-write.md](bug-revert-denies-its-own-write.md): a key that a program updated after its revert was reported as left alone.
-- [bug-fill-keeps-false-salts.md](bug-fill-keeps-false-salts.md): a rogue supplier can plant false salts, and confirm them if it stays (open).
+- [bug-fill-keeps-false-salts.md](bug-fill-keeps-false-salts.md): a rogue supplier could plant false salts, and confirm them if it stayed.
 - [bug-header-revision-misses-a-put.md](bug-header-revision-misses-a-put.md): a get's header can lie below an answered put of another shard (open).
 - [bug-header-stands-still-without-councillors.md](bug-header-stands-still-without-councillors.md): a gateway that is cut off from the councillors gives gets ever older headers (open).
 - [bug-put-below-an-answered-revision.md](bug-put-below-an-answered-revision.md): a rogue leader can date a put early, after a get has missed it (open).

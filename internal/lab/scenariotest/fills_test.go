@@ -17,6 +17,7 @@ import (
 	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // The first bytes of the store's wants.
@@ -217,6 +218,57 @@ func TestARefillKeepsTheWholeHistoryWindow(t *testing.T) {
 			s.Errorf("nothing is read until %v after a revision within the window", time.Duration(lowest-cut))
 		}
 	})
+}
+
+func TestARefillStoresNoSaltThatARogueHasChanged(t *testing.T) {
+	for name, rogue := range map[string]charter.ID{"none": 0, "the leader": a, "the follower": b} {
+		t.Run(name, func(t *testing.T) {
+			playFills(t, func(s *scene) {
+				s.amend(setTerm("history-window", "5s"))
+				s.overwrite("k", 20)
+				s.Wait(30 * second)
+				s.overwrite("k", 1)
+				s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
+					if supply, ok := f.(*frame.Supply); ok && from == rogue {
+						return withFalseSalts(*supply)
+					}
+					return f
+				})
+				s.refill(c)
+				newest, err := s.storedCopy(a).Records().Lookup([]byte("k"))
+				truths, stored := s.storedCopy(a).SaltedHistory([]byte("k"), newest.Link(), 100), s.storedCopy(c).SaltedHistory([]byte("k"), newest.Link(), 100)
+				if err != nil || len(truths) < 20 || len(stored) != len(truths) {
+					s.Fatalf("it has %d versions of %d: %v", len(stored), len(truths), err)
+				}
+				unknown := 0
+				for i, truth := range truths {
+					if bytes.HasPrefix(stored[i], make([]byte, reference.SaltSize)) {
+						unknown++
+					} else if !bytes.Equal(stored[i], truth) {
+						s.Fatal("it has stored a false salt")
+					}
+				}
+				if (unknown > 0) != (rogue != 0) {
+					s.Errorf("%d salts are unknown", unknown)
+				}
+			})
+		})
+	}
+}
+
+// withFalseSalts changes the salt of each version in a store's reply.
+func withFalseSalts(s frame.Supply) *frame.Supply {
+	spoilt := bytes.Clone(s.Bytes)
+	r := wire.NewReader(spoilt)
+	for r.Bool(); len(r.Rest()) > 0 && r.Err() == nil; {
+		if isVersion, piece := r.Bool(), r.Bytes(len(spoilt)); isVersion && len(piece) > 0 {
+			piece[0] ^= 1
+		}
+	}
+	if r.Err() == nil { // or else it is a receipt
+		s.Bytes = spoilt
+	}
+	return &s
 }
 
 // commitLate has shard 0 hear of a payment's outcome only after an outage, at whose end it has put a key five times. It returns that key.

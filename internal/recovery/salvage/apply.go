@@ -211,7 +211,7 @@ func (l loss) condition(union *charter.Charter, now *reference.Record) (expect u
 	expect, lowestBase := reference.StillAbsent+now.Revision, l.Index
 	for _, r := range l.laterRecoveries(union) {
 		if union.At(r.Era).Rules() < charter.SixthRules {
-			return 0, false
+			return reference.StillAbsent + now.Revision, l.in.IsUndeleted
 		}
 		if r.Survivor == 0 {
 			lowestBase = min(lowestBase, r.BaseIndex)

@@ -27,7 +27,7 @@ type denials struct {
 }
 
 func (f *filler) fetchVersions() {
-	m, c := f.m, f.m.copy
+	c := f.m.copy
 	want := c.VersionsWant()
 	if f.hasVersions = want == nil; f.hasVersions {
 		return
@@ -42,16 +42,27 @@ func (f *filler) fetchVersions() {
 	from := f.source(false)
 	wasWhole := f.isWhole(from.Server)
 	f.fetch.Records(from, want, func(reply []byte) {
-		err := c.VersionsTake(reply)
-		if f.ended(err == nil); !errors.Is(err, store.ErrShort) || c.NextMissing() != f.denied.at {
-			return
+		take := func(second *store.SecondOpinion) {
+			f.tookVersions(from.Server, wasWhole, c.VersionsTake(reply, second))
 		}
-		if f.denied.by[from.Server] = wasWhole && f.isWhole(from.Server); f.isGone() {
-			if f.denied.search = c.SearchOrphans(m.Recovered()); f.denied.search == nil {
-				f.passOver()
-			}
+		if c.SaltsWant() == nil || c.OpenSecondOpinion(reply) == nil { // it has nothing to confirm
+			take(nil)
+		} else {
+			f.askSecondOpinion(f.seconders(from), take)
 		}
 	})
+}
+
+func (f *filler) tookVersions(from charter.ID, wasWhole bool, err error) {
+	c := f.m.copy
+	if f.ended(err == nil); !errors.Is(err, store.ErrShort) || c.NextMissing() != f.denied.at {
+		return
+	}
+	if f.denied.by[from] = wasWhole && f.isWhole(from); f.isGone() {
+		if f.denied.search = c.SearchOrphans(f.m.Recovered()); f.denied.search == nil {
+			f.passOver()
+		}
+	}
 }
 
 func (f *filler) passOver() {

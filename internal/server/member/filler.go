@@ -43,8 +43,9 @@ type filler struct {
 	seatedAt        timer
 	hasVersions     bool
 	denied          denials
-	waypoints       []reference.Point // within the gap, and known by their hashes to lead to its end; the lowest last
-	nearest         *epoch.Final      // see orNearest
+	saltSilences    map[charter.ID]int // see salts.go
+	waypoints       []reference.Point  // within the gap, and known by their hashes to lead to its end; the lowest last
+	nearest         *epoch.Final       // see orNearest
 	own             foundTail
 	salvaged        ranking.Tail
 	gleaning        gleaning
@@ -70,6 +71,7 @@ func (f *filler) begin() {
 	f.nearest, f.supplier, f.encores, f.gleaning, f.hearing = nil, 0, 0, gleaning{}, hearing{}
 	f.isWanted, f.isOverdue = f.isWanted && f.m.seat() >= 0, f.isOverdue && f.m.seat() >= 0
 	f.seatedAt.runWhile(f.m.seat() >= 0, f.m.srv.Now())
+	f.saltSilences = nil
 	f.noteSeat(f.m.epoch)
 }
 

@@ -152,7 +152,7 @@ func TestAShadowSuppliesTheSameAsItsCopyOrSaysSo(t *testing.T) {
 	}
 	for want := heir.VersionsWant(); want != nil; want = heir.VersionsWant() {
 		wants = append(wants, want)
-		orPanic(heir.VersionsTake(supplier.Supply(want)))
+		orPanic(heir.VersionsTake(supplier.Supply(want), store.NoSecondOpinion))
 	}
 	for _, hasAll := range []bool{false, true} {
 		for i, want := range wants {

@@ -116,7 +116,7 @@ func TestSupplierThatCannotHelpIsTold(t *testing.T) {
 	s.FillTo(supplier.Final())
 	s.fill(supplier)
 	// It has each newest version, and none of those that they replaced.
-	if err := s.VersionsTake(s.Supply(s.VersionsWant())); !errors.Is(err, store.ErrShort) || s.VersionsWant() == nil {
+	if err := s.VersionsTake(s.Supply(s.VersionsWant()), store.NoSecondOpinion); !errors.Is(err, store.ErrShort) || s.VersionsWant() == nil {
 		t.Fatalf("withheld versions: %v", err)
 	}
 }

@@ -125,7 +125,7 @@ func (p *plot) giveRecords(final store.Final) {
 
 func (p *plot) giveVersions(final store.Final) {
 	for more := true; more; {
-		more = p.honest.VersionsWant() != nil && p.honest.VersionsTake(p.supplyAll(final.Checkpoint.Root)) == nil
+		more = p.honest.VersionsWant() != nil && p.honest.VersionsTake(p.supplyAll(final.Checkpoint.Root), store.NoSecondOpinion) == nil
 	}
 }
 

@@ -136,8 +136,8 @@ func (c *Copy) supplyVersions(out *reply, w versionsWant, steps int) {
 }
 
 // VersionsTake takes a reply to [Copy.VersionsWant], as [Copy.FillTake] does. The copy itself judges what has
-// expired, so no supplier can make it pass over a version by withholding it.
-func (c *Copy) VersionsTake(reply []byte) error {
+// expired, so no supplier can make it pass over a version by withholding it. With no second opinion it stops at the first expired value.
+func (c *Copy) VersionsTake(reply []byte, second *SecondOpinion) error {
 	w := c.versionsWant()
 	if !w.isOpen() {
 		return nil
@@ -148,9 +148,14 @@ func (c *Copy) VersionsTake(reply []byte) error {
 	}
 	replaced := replacements{copy: c, index: c.stored.Index}
 	var s stint
+	awaitsOpinion := false
 	for !s.isOver() && w.isOpen() {
 		v, row := p.version(w.from)
-		if v == nil || !c.takeReplaced(p, v.OfKey, v.Revision >= w.Values) {
+		if v == nil {
+			break
+		}
+		withValue := v.Revision >= w.Values
+		if awaitsOpinion = !withValue && !second.covers(v.OfKey, s); awaitsOpinion || !c.takeReplaced(p, v.OfKey, withValue, second) {
 			break
 		}
 		s.add(v, row)
@@ -160,17 +165,20 @@ func (c *Copy) VersionsTake(reply []byte) error {
 	}
 	replaced.flush()
 	c.keepGap(w)
-	return cmp.Or(c.store.err, p.verdict(s.isOver() || s.steps >= maxWanted || !w.isOpen()))
+	return cmp.Or(c.store.err, p.verdict(awaitsOpinion || s.isOver() || s.steps >= maxWanted || !w.isOpen()))
 }
 
 // takeReplaced stores a version that was replaced, if there was one, and reports whether the reply has it.
-func (c *Copy) takeReplaced(p *pieces, l reference.Link, withValue bool) bool {
+func (c *Copy) takeReplaced(p *pieces, l reference.Link, withValue bool, second *SecondOpinion) bool {
 	if l.Revision == 0 {
 		return true
 	}
 	f, ok := p.fetch(l, withValue)
 	if !ok {
 		return false
+	}
+	if !withValue {
+		f.row = second.judge(f)
 	}
 	c.fetchedClock = max(c.fetchedClock, l.Revision) // even if this copy has run it: that it was replaced is another's word
 	if c.verifiedSlot(l) == 0 {

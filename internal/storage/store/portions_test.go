@@ -88,7 +88,7 @@ func TestAShadowFollowsTheChainInLongStretches(t *testing.T) {
 		s.fill(supplier)
 		wants := 0
 		for want := s.VersionsWant(); want != nil; want = s.VersionsWant() {
-			if wants++; !supplier.Shadow().Use(func(c *store.Copy) { orPanic(s.VersionsTake(c.SupplyAtLength(want))) }) {
+			if wants++; !supplier.Shadow().Use(func(c *store.Copy) { orPanic(s.VersionsTake(c.SupplyAtLength(want), store.NoSecondOpinion)) }) {
 				t.Fatal("the shadow has missed something")
 			}
 		}

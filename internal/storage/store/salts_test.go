@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -23,7 +23,6 @@ func TestAFillTakesNoSaltOnItsSuppliersWord(t *testing.T) {
 }
 
 func TestAFillTakesNoSaltOfAnExpiredValueOnItsSuppliersWord(t *testing.T) {
-	knownbug.Open(t, "fill-keeps-false-salts", "it has stored a false salt")
 	u := newTruth()
 	for range 3 {
 		u.put(0, 5, 10)
@@ -33,17 +32,27 @@ func TestAFillTakesNoSaltOfAnExpiredValueOnItsSuppliersWord(t *testing.T) {
 	heir.FillTo(supplier.Final())
 	heir.fill(supplier)
 	for want := heir.VersionsWant(); want != nil; want = heir.VersionsWant() {
-		if heir.VersionsTake(spoilSalts(supplier.Supply(want))) != nil {
-			return
+		var second *store.SecondOpinion
+		if salts := heir.SaltsWant(); salts != nil {
+			second = heir.OpenSecondOpinion(supplier.Supply(salts))
+		}
+		if err := heir.VersionsTake(spoilSalts(supplier.Supply(want)), second); err != nil {
+			t.Fatal(err)
 		}
 	}
+	disputed := 0
 	for _, changes := range u.changes(u.last()) {
 		for _, change := range changes {
 			salt, ok := heir.Salt(change.Record.Link())
-			if truth := u.entries[change.Record.Index].Values[change.Record.Position].Salt(); ok && salt != truth && salt != [reference.SaltSize]byte{} {
+			if truth := u.entries[change.Record.Index].Values[change.Record.Position].Salt(); ok && salt == [reference.SaltSize]byte{} {
+				disputed++
+			} else if ok && salt != truth {
 				t.Fatal("it has stored a false salt")
 			}
 		}
+	}
+	if disputed == 0 {
+		t.Error("no salt is disputed")
 	}
 }
 

@@ -189,7 +189,7 @@ func (s *server) fill(from *server) (sizes []int) {
 func (s *server) fetch(from *server) []int {
 	sizes := s.fill(from)
 	for want := s.VersionsWant(); want != nil; want = s.VersionsWant() {
-		orPanic(s.VersionsTake(from.Supply(want)))
+		orPanic(s.VersionsTake(from.Supply(want), store.NoSecondOpinion))
 	}
 	return sizes
 }

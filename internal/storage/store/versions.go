@@ -181,7 +181,7 @@ func (c *Copy) version(l reference.Link) (v *reference.Version, row versionRow, 
 }
 
 // SaltedHistory returns at most limit encoded versions of a key, from a link back, as far as they are kept, each after its value's salt.
-// If the value had expired when the version was fetched, the salt is only the supplier's word. A wrong one makes no false value pass.
+// If the value had expired when the version was fetched, the salt is only its suppliers' word (salts.go).
 func (c *Copy) SaltedHistory(key []byte, from reference.Link, limit int) (list [][]byte) {
 	for len(list) < limit && from.Revision != 0 {
 		v, row, _ := c.version(from)
