@@ -178,7 +178,9 @@ func (m *Machine) takeFence(f *Fence) Status {
 		return Locked
 	default:
 		m.setFences(append(list, raisedFence{Fence: *f}))
-		m.traceFence(f)
+		for _, span := range f.Spans {
+			m.leaveTrace(ofPrefix, Span{span.From[:min(len(span.From), longestTraced)], span.To}.sharedPrefix())
+		}
 	}
 	return OK
 }

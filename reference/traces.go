@@ -21,7 +21,7 @@ func IsUntouched(expect uint64) bool { return expect/EndOfTime == Untouched/EndO
 
 const ofKey, ofPrefix = 'K', 'P'
 
-// longestTraced bounds the prefixes, and so the items that the condition reads.
+// longestTraced bounds the prefixes, and so the items that the condition reads. A longer prefix is cut.
 const longestTraced = 64
 
 // traceKey begins with a number that no firm, consent or mark has.
@@ -33,13 +33,6 @@ func traceKey(of byte, name []byte) wire.Hash {
 func (m *Machine) leaveTrace(of byte, name []byte) {
 	if m.terms.Rules() >= charter.SixthRules && m.header.era != 0 {
 		m.state.set(traceKey(of, name), wire.AppendUint(nil, m.header.point.Index))
-	}
-}
-
-func (m *Machine) traceFence(f *Fence) {
-	for _, span := range f.Spans {
-		prefix := span.sharedPrefix()
-		m.leaveTrace(ofPrefix, prefix[:min(len(prefix), longestTraced)])
 	}
 }
 

@@ -368,7 +368,9 @@ func (r *trial) actions() map[string]func(*rapid.T) {
 				r.fetchOnce(t, r.FillWant(), r.FillTake)
 			}
 		},
-		"versions": func(t *rapid.T) { r.fetchOnce(t, r.VersionsWant(), func(reply []byte) error { return r.VersionsTake(reply, store.NoSecondOpinion) }) },
+		"versions": func(t *rapid.T) {
+			r.fetchOnce(t, r.VersionsWant(), func(reply []byte) error { return r.VersionsTake(reply, store.NoSecondOpinion) })
+		},
 		"truncate": r.truncate,
 		"maintain": func(*rapid.T) { r.store.Maintain(forEver) },
 		"commit": func(*rapid.T) {
