@@ -8,7 +8,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 )
 
@@ -138,7 +137,6 @@ func TestRefusalsArePromptAsAFloodBegins(t *testing.T) {
 }
 
 func TestRefusalsArePromptAsAnOverloadBegins(t *testing.T) {
-	knownbug.Open(t, "H3242", "a refusal took")
 	const load = 60
 	m := newSharedMachine(t)
 	m.offer(2*time.Second, load, 2*load)

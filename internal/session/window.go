@@ -50,7 +50,22 @@ const fewCalls = window.FewCalls
 
 // hasRoom reports whether a call may leave. A shard may always have one in flight, so that others which have stalled cannot shut it out.
 func (s *Session) hasRoom(l *lineup, c *call, now time.Duration) bool {
-	return c.isUrgent || l.window.Room() > 0 || c.shard.inFlight == 0 || s.underWay*weight(c) <= fewCalls || !c.shard.flow.isSlow() && c.turnedAway == 0 && s.overdraft.Allows(weight(c), now)
+	return c.isUrgent || l.window.Room() > 0 || c.shard.inFlight == 0 || s.underWay*weight(c) <= fewCalls || s.mayOverdraw(c, now)
+}
+
+// mayOverdraw reports whether a call may use the room that other line-ups have earned. That is for lateness which all shards share.
+// A shard that is later than the others has a queue of its own, and more calls would only lengthen that.
+func (s *Session) mayOverdraw(c *call, now time.Duration) bool {
+	h := c.shard
+	waited := h.flow.took
+	if oldest := h.calls[flying].first; oldest != nil {
+		waited = max(waited, now-oldest.last.at)
+	}
+	return !h.flow.isSlow() && !s.isLaterThanOthers(waited) && c.tries == 0 && h.lineup.window.MayOverdraw(weight(c), now)
+}
+
+func (s *Session) isLaterThanOthers(took time.Duration) bool {
+	return took > max(clientWindow.Target, 2*s.latency)
 }
 
 // mostInFlight bounds the weight of a slow shard's calls, however wide the window is. Any other has at most a burst.
@@ -121,19 +136,11 @@ func (f *flow) hasOutlasted(startedAt, deadline time.Duration) bool {
 	return waited >= window.MayWait(deadline-startedAt, f.took) || waited >= f.took && deadline-f.last <= f.took+f.took/8
 }
 
-// hasKeptTooLong is the quicker to say so in an overload, which lets in calls that there is no room for until it is found, and in its stalls.
-func (h *shard) hasKeptTooLong(c *call) bool {
-	if h.backlog.IsOverloaded() && h.flow.last-c.startedAt >= window.MayWaitInOverload(c.deadline-c.startedAt) {
-		return true
-	}
-	return h.flow.hasOutlasted(c.startedAt, c.deadline)
-}
-
 // shed refuses the oldest calls, if they should not have been admitted and have surely had no effect.
 func (s *Session) shed(h *shard) {
 	for _, waiting := range [...]state{newRead, newWrite, resending, queuedTxn} {
 		for c := range h.calls[waiting].all {
-			if c.inDoubt() || c.isUrgent || !h.hasKeptTooLong(c) {
+			if c.inDoubt() || c.isUrgent || !h.flow.hasOutlasted(c.startedAt, c.deadline) {
 				break
 			}
 			s.giveUp(c, ErrOverloaded, "it is sent more than it can answer")

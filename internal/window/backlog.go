@@ -46,8 +46,6 @@ const (
 	// So a flood is an overload after half a second, and no single burst is one. While the queue is short, it falls by relief.
 	mostExcess, relief     = 2, 0.5
 	overload, mostPressure = time.Second, 1300 * time.Millisecond
-	// What a flood of three times the rate has left by then is served in floodDrainsIn.
-	floodDrainsIn = 1500 * time.Millisecond
 	// No one period shows an overload, however long answers take.
 	mostRise = overload * 3 / 4
 	// A queue counts as long if more than one call in manyLate finds it so.
@@ -67,11 +65,6 @@ const (
 // MayWait returns how much of its time a call may spend in a queue, if its answer will take about so long after that.
 func MayWait(timeout, latency time.Duration) time.Duration {
 	return timeout - min(max(3*latency, timeout/4), timeout/2)
-}
-
-// MayWaitInOverload is for a call that has joined a queue before an overload was found.
-func MayWaitInOverload(timeout time.Duration) time.Duration {
-	return min(max(floodDrainsIn, timeout/10), timeout/4)
 }
 
 // Came counts a call of some weight that finds so many waiting, of which the first has waited for so long.

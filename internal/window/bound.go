@@ -43,13 +43,15 @@ type delay struct {
 
 const (
 	// The least target is twice a window's, so the bound is idle while the windows keep theirs.
-	leastTarget, mostTarget = 500 * time.Millisecond, 2 * time.Second
+	leastTarget, mostTarget = 500 * time.Millisecond, 5 * time.Second
 	// A calm union's answers seldom take longer than this.
 	leastFloor = 125 * time.Millisecond
 	// So many more calls may leave at once while answers are quick.
 	boundBurst = 4096
 	// That is not so for waryFor after late answers have closed the bound, or a flood would fill the queue again as soon as that has drained.
 	waryFor = 2 * time.Second
+	// A queue that all calls share lets none be quick. So one quick answer outweighs several late ones.
+	quickWeight = 8
 	// A period lasts so long, and then the target is reviewed.
 	reviewEvery = 250 * time.Millisecond
 )
@@ -96,6 +98,9 @@ func (b *Bound) Answered(t Ticket, deadline, now time.Duration) {
 	}
 	fits := b.fits(d, target, now)
 	step := 1 + 1/max(float64(d.among)/8, 16) // so that an eighth of the calls can move the bound by a factor of e
+	if fits > b.size && d.took <= target/2 {
+		step = 1 + quickWeight*(step-1)
+	}
 	if isClosed := max(fits, b.size) <= float64(b.used); isClosed && !b.isQuick(d, target) {
 		b.waryUntil = now + waryFor
 	}

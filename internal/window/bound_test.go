@@ -18,12 +18,15 @@ type boundedClient struct {
 	delay    time.Duration
 	timeout  time.Duration
 	stopped  int // of each ten calls, so many are for a shard that answers none
+	far      int // and so many for one that answers after farDelay
 
 	sent     int
 	freeAt   time.Duration // the link
 	inFlight []flight      // by their ends
 	tooLate  []flight      // that will be answered after their time-outs, in order
 }
+
+const farDelay = 2200 * time.Millisecond
 
 type flight struct {
 	window.Ticket
@@ -72,7 +75,9 @@ func (c *boundedClient) offer(d time.Duration, perSecond int) (got outcomes) {
 
 func (c *boundedClient) send(cameAt time.Duration) {
 	f := flight{Ticket: c.entrance.Bound.Take(c.now), cameAt: cameAt, endsAt: cameAt + c.timeout}
-	if c.sent++; c.sent%10 >= c.stopped {
+	if c.sent++; c.sent%10 < c.far {
+		f.isAnswered, f.endsAt = true, c.now+farDelay
+	} else if c.sent%10 >= c.stopped {
 		c.freeAt = max(c.freeAt, c.now) + time.Second/time.Duration(c.capacity)
 		f.isAnswered, f.endsAt = c.freeAt+c.delay < f.endsAt, min(f.endsAt, c.freeAt+c.delay)
 		if !f.isAnswered {
@@ -190,5 +195,27 @@ func TestABurstIsServedAtFullSpeedAfterARest(t *testing.T) {
 	c.offer(10*time.Millisecond, 1_000_000)
 	if got := c.offer(600*time.Millisecond, 0); got.served != 10_000 {
 		t.Errorf("%+v", got)
+	}
+}
+
+func TestLateShardsHoldUpNoQuickOnes(t *testing.T) {
+	c := newBoundedClient(100_000, 20*time.Millisecond)
+	c.offer(2*time.Second, 1000)
+	c.far = 7
+	for range 100 {
+		if c.offer(100*time.Millisecond, 1000); c.entrance.Len() > 0 {
+			t.Fatalf("at %v, %d calls wait", c.now, c.entrance.Len())
+		}
+	}
+}
+
+// H3242. The bound lets the first second of a flood through, and then nothing until that has drained.
+func TestAFloodIsRefusedAtTheDoorFromItsStart(t *testing.T) {
+	for _, capacity := range []int{1000, 5000} {
+		c := newBoundedClient(capacity, 20*time.Millisecond)
+		c.offer(2*time.Second, capacity*7/10)
+		if got := c.offer(10*time.Second, 3*capacity); got.served < 9*capacity || got.refusedLate+got.timedOut > 0 {
+			t.Errorf("with a capacity of %d: %+v", capacity, got)
+		}
 	}
 }

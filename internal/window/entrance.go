@@ -22,6 +22,8 @@ type Entrance[Call any] struct {
 	movedAt time.Duration // when a round was last taken, or the queue was seen empty
 	isHeld  bool          // the bound has cut the last round short
 	backlog Backlog
+	// As of the last round: the calls in flight, those of them that the bound has no room for, and the calls that were taken.
+	inFlight, beyondBound, unserved int
 }
 
 // An Entry is a call that has entered at some time, and has so long from then.
@@ -92,7 +94,7 @@ func (e *Entrance[Call]) beyondRounds() (waiting int, waited time.Duration) {
 	if e.Len() == 0 || e.isShort() && !e.isHeld {
 		return 0, 0
 	}
-	return e.Len(), e.movedAt - e.queue[e.taken].At
+	return e.Len() + e.beyondBound, e.movedAt - e.queue[e.taken].At
 }
 
 func (e *Entrance[Call]) isShort() bool { return e.Len() < 2*e.roundSize() }
@@ -115,16 +117,29 @@ func (e *Entrance[Call]) Take(last []Entry[Call], now time.Duration) []Entry[Cal
 	}
 	next, e.isHeld = next[:stale+fresh], stale+fresh < len(next)
 	round := append(last[:0], next...)
+	e.noteService(fresh, now)
 	if len(round) == 0 {
 		return round
 	}
 	clear(next)
-	if fresh > 0 {
-		e.backlog.Served(fresh, 0, now)
-	}
 	e.movedAt = now
 	if e.taken += len(round); 2*e.taken >= len(e.queue) {
 		e.queue, e.taken = slices.Delete(e.queue, 0, e.taken), 0
 	}
 	return round
+}
+
+// noteService counts the calls that were taken as served, less what they have added to those in flight.
+// Otherwise the start of a flood would pass for capacity, and nothing would be learnt while the bound then drains.
+func (e *Entrance[Call]) noteService(taken int, now time.Duration) {
+	served := taken
+	if b := e.Bound; b != nil {
+		served, e.unserved = e.unserved-(b.used-e.inFlight), taken
+		e.inFlight, e.beyondBound = b.used, max(b.used-int(b.size), 0)
+	}
+	if served > 0 {
+		e.backlog.Served(served, 0, now)
+	} else {
+		e.unserved += served
+	}
 }

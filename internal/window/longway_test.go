@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/window"
 )
 
 // A hundred calls leave in each second, and each is answered after 2.2 s, however many there are.
 func TestAWayOfOverTwoSecondsIsNoOverload(t *testing.T) {
-	knownbug.Open(t, "late-shards-hold-up-quick-ones", "calls had no room")
 	const every, takes = 10 * time.Millisecond, 2200 * time.Millisecond
 	b, held := window.NewBound(), 0
 	var flying []window.Ticket

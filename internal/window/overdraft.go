@@ -22,9 +22,11 @@ func (o *Overdraft) New(limits Limits) Window {
 	return w
 }
 
-// Allows reports whether a weight may leave though its window is full.
-func (o *Overdraft) Allows(weight int, now time.Duration) bool {
-	return int64(now/overdraftTime) <= o.period+1 && o.used+weight <= max(o.earned, o.earning)
+// MayOverdraw reports whether a weight may leave though the window, which is from [Overdraft.New], is full.
+// It may at most double, so that no long queue leaves at once for one quick answer.
+func (w *Window) MayOverdraw(weight int, now time.Duration) bool {
+	o := w.overdraft
+	return w.overdrawn < w.size && int64(now/overdraftTime) <= o.period+1 && o.used+weight <= max(o.earned, o.earning)
 }
 
 func (o *Overdraft) earn(weight int, now time.Duration) {

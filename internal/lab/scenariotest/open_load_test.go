@@ -170,7 +170,6 @@ func (l *narrowUplink) pass(d time.Duration, bytes int) {
 
 // The link to the three servers of shard 0 could carry that shard's puts twice over. Other shards have a member or two behind it.
 func TestAShardWhollyBehindANarrowLinkIsServed(t *testing.T) {
-	knownbug.Open(t, "narrow-link-stops-some-shards", "the shard behind the link has stopped")
 	const step, valueBytes, shards, othersEach = 40 * time.Millisecond, 4 << 10, 32, 16
 	s := sim.NewStage(1, sim.Setting{Firms: 8, Servers: 16, Shards: shards}, storyOf(t))
 	s.Wait(3 * second)

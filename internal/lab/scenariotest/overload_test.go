@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
@@ -172,6 +171,5 @@ func TestHalfOfTheProcessorsAnswerHalfOfTheCalls(t *testing.T) {
 }
 
 func TestRefusalsArePromptInAMildOverload(t *testing.T) {
-	knownbug.Open(t, "H3242", "not refused promptly")
 	newScarce(t).floodAndRecover(scarceCapacity*2/3, 2).expectPromptRefusals(t)
 }
