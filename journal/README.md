@@ -92,6 +92,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [many-keys.md](many-keys.md): pages among three million keys, old versions and deleted keys, and eight gateways watching.
 - [sharing-watches.md](sharing-watches.md): a gateway's watchers share one subscription, and a slow one has no queue.
 - [direct-reads.md](direct-reads.md): gets that each member answers by itself, and a fork that the design had missed. *Partly superseded.*
+- [dated-gets.md](dated-gets.md): why a get goes through the ledger again, what else was weighed, and what it costs.
 - [asking-again.md](asking-again.md): direct reads of keys that keep changing, and a shorter way that the model refused.
 
 ## Storage

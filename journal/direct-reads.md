@@ -1,6 +1,6 @@
 # Direct reads
 
-> **Partly superseded** by [asking-again.md](asking-again.md): a member now answers from its synced state, and hot keys are read directly too.
+> **Partly superseded** by [asking-again.md](asking-again.md): a member now answers from its synced state, and hot keys are read directly too. Since [dated-gets.md](dated-gets.md), only undated gets go this way.
 
 **The problem.** 79% of the peak's calls are gets. Each took an entry, three vouches and two hops between servers. At 190,000 calls a second one machine had a p99 of over 90 ms at best.
 

@@ -35,6 +35,8 @@ type Call struct {
 	Value   reference.Value
 	// AsOf, unless it is 0, asks again for a direct read, and for no record that was written after this entry.
 	AsOf uint64
+	// Floor, unless it is 0, asks the leader to put an ordered get into an entry that is dated no earlier.
+	Floor reference.Time
 	// Left is how much longer its caller waits, or 0 for no limit. It travels in whole milliseconds. A server drops a call that has waited so long.
 	Left time.Duration
 
@@ -62,18 +64,27 @@ func (q *Call) IsFinishing() bool {
 	return step != nil && step.Txn != nil && !step.Prepare
 }
 
-// way is 0 for the ordered path, or else one more than AsOf.
+// A call's way is 0 for the ordered path, or for a direct read one more than AsOf. From datedWays on it is the ordered path with a Floor.
+const datedWays = 1 << 63
+
 func (q *Call) way() uint64 {
-	if !q.Direct {
-		return 0
+	switch {
+	case q.Direct:
+		return 1 + q.AsOf
+	case q.Floor != 0:
+		return datedWays + uint64(q.Floor)
 	}
-	return 1 + q.AsOf
+	return 0
 }
 
 func (q *Call) read(r *wire.Reader) {
 	q.Epoch = r.Uint()
-	way := r.Uint()
-	q.Direct, q.AsOf = way > 0, max(way, 1)-1
+	switch way := r.UintBelow(datedWays + reference.EndOfTime); {
+	case way > datedWays:
+		q.Floor = reference.Time(way - datedWays)
+	case way > 0:
+		q.Direct, q.AsOf = true, way-1
+	}
 	q.Left = time.Duration(r.UintBelow(uint64(mostLeft.Milliseconds())+1)) * time.Millisecond
 	q.Request.Read(r)
 	q.Value = r.Bytes(reference.MaxValues)
@@ -110,6 +121,8 @@ func (f *Requests) read(r *wire.Reader, c *coder) {
 				return errors.New("a request in another client's name")
 			case q.Direct && (!direct || q.Request.Op != reference.Get):
 				return errors.New("a direct read that is no client's get")
+			case q.Floor != 0 && q.Request.Op != reference.Get:
+				return errors.New("a floor beside a request that is no get")
 			case union.Member(q.Request.Client) == nil:
 				return charter.ErrEarly
 			case !q.Request.Carries(q.Value):

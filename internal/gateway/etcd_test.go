@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
@@ -35,6 +36,7 @@ func TestEtcdClient(t *testing.T) {
 	u, g := serving(t, 4)
 	c, rival := dial(t, g, nil), dial(t, open(t, u.config(t, "c2")), nil)
 	t.Run("reads and writes", func(t *testing.T) { readsAndWrites(t, c, rival) })
+	t.Run("a get's header has every answered put", func(t *testing.T) { headersAreFresh(t, c, rival) })
 	t.Run("swaps", func(t *testing.T) { swaps(t, c) })
 	t.Run("has no condition on a delete", func(t *testing.T) { noConditionOnADelete(t, c) })
 	t.Run("loses no update", func(t *testing.T) { losesNoUpdate(t, c, rival) })
@@ -77,6 +79,16 @@ func readsAndWrites(t *testing.T, c, rival *etcd.Client) {
 	key, value := strings.Repeat("\xff", reference.MaxKey), strings.Repeat("v", reference.MaxValue)
 	if must(c.Put(ctx, key, value)); string(must(rival.Get(ctx, key)).Kvs[0].Value) != value {
 		t.Error("the largest record changed")
+	}
+}
+
+// The keys that are read lie on all shards, and nothing is written to most of those.
+func headersAreFresh(t *testing.T, c, rival *etcd.Client) {
+	for i := range 20 {
+		answered := must(rival.Put(t.Context(), "answered", "v")).Header.Revision
+		if header := must(c.Get(t.Context(), fmt.Sprint("quiet", i))).Header.Revision; header < answered {
+			t.Fatalf("a header is %v below an answered put", time.Duration(answered-header))
+		}
 	}
 }
 

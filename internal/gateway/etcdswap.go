@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -49,7 +50,7 @@ func (s *swap) start(r *rpc) {
 		}
 	})
 	if hasRivals {
-		r.send(client.Op{Kind: client.Get, Key: s.write.Key, Ordered: true}, func(got *client.Result, _ *Problem) {
+		r.send(session.AtPresent(client.Op{Kind: client.Get, Key: s.write.Key}), func(got *client.Result, _ *Problem) {
 			s.got = got
 			s.arrive()
 		})

@@ -10,8 +10,16 @@ import (
 
 // Send encodes and sends a frame, from any goroutine.
 func (l *Loop) Send(to transport.Peer, f frame.Frame) {
-	b, tally := frame.Encode(f)
+	b, tally := frame.Encode(l.readableBy(to, f))
 	l.net.Send(to, frame.Lane(f), b, tally)
+}
+
+// readableBy returns a frame in the protocol of a peer that may not have been upgraded yet.
+func (l *Loop) readableBy(to transport.Peer, f frame.Frame) frame.Frame {
+	return frame.ForProtocol(f, func() int {
+		build, _ := l.BuildOf(to.Member)
+		return build.Protocol
+	})
 }
 
 // SendAll encodes and sends frames, from any goroutine. It may change the slice.
@@ -40,7 +48,7 @@ func (l *Loop) encode(frames []frame.Outgoing) *burst {
 	buf := b.buf[:]
 	for _, out := range frames {
 		size := frame.Size(out.Frame)
-		bytes, tally := frame.Append(slices.Grow(buf[:0], size), out.Frame)
+		bytes, tally := frame.Append(slices.Grow(buf[:0], size), l.readableBy(out.To, out.Frame))
 		if max(size, len(bytes)) <= len(buf) {
 			l.net.Add(&b.Burst, out.To, frame.Lane(out.Frame), bytes, tally)
 			buf = buf[len(bytes):]

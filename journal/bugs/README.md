@@ -150,9 +150,9 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 - [bug-revert-denies-its-own-write.md](bug-revert-denies-its-own-write.md): a key that a program updated after its revert was reported as left alone.
 - [bug-fill-keeps-false-salts.md](bug-fill-keeps-false-salts.md): a rogue supplier could plant false salts, and confirm them if it stayed.
-- [bug-header-revision-misses-a-put.md](bug-header-revision-misses-a-put.md): a get's header can lie below an answered put of another shard (open).
-- [bug-header-stands-still-without-councillors.md](bug-header-stands-still-without-councillors.md): a gateway that is cut off from the councillors gives gets ever older headers (open).
-- [bug-put-below-an-answered-revision.md](bug-put-below-an-answered-revision.md): a rogue leader can date a put early, after a get has missed it (open).
+- [bug-header-revision-misses-a-put.md](bug-header-revision-misses-a-put.md): a get's header can lie below an answered put of another shard.
+- [bug-header-stands-still-without-councillors.md](bug-header-stands-still-without-councillors.md): a gateway that is cut off from the councillors gave gets ever older headers; open while no machine has the time.
+- [bug-put-below-an-answered-revision.md](bug-put-below-an-answered-revision.md): a rogue leader can date a put early, after an undated get has missed it.
 - [bug-restore-ends-a-renewed-lease-early.md](bug-restore-ends-a-renewed-lease-early.md): a restore lost a renewal, and kept its lease.
 - [bug-successor-reuses-lost-revisions.md](bug-successor-reuses-lost-revisions.md): a successor did not add the time that had passed since its backups.
 - [bug-time-leap-frees-a-quota.md](bug-time-leap-frees-a-quota.md): a quota went by the shard's clock, and its values by age.

@@ -1,6 +1,6 @@
 # get-misses-an-earlier-put: a get passed over a write that already had its revision
 
-> **Current.** Fixed. Two limits remain, which are given at the end.
+> **Current.** Fixed. [Dated gets](../dated-gets.md) have since ended the two limits that are given at the end.
 
 **Who found it.** An independent, model-run test on real processes, with the script `get-misses-an-earlier-put`.
 

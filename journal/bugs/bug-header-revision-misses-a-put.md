@@ -1,13 +1,13 @@
 # A read at a get's header revision misses an acknowledged put
 
-> **Current.** Open.
+> **Current.** Fixed, while the councillors tell the time.
 
 **Found by** an independent, model-run test on real processes. Its script is `header-revision-misses-a-put`.
 
-**How it shows.** A key is put. A get on another shard then has a header up to 1.4 s older, and 37 of 40 reads at that revision missed the put. The get's own value is fresh.
+**How it showed.** A key is put. A get on another shard then had a header up to 1.4 s older, and 37 of 40 reads at that revision missed the put. The get's own value was fresh.
 
-**Cause.** A direct read is true at its shard's clock, which may lag by up to `mostLag`. A later header would claim that no write lands on that shard in between, and no member has promised that.
+**Cause.** A direct read is true only at its shard's clock, which may lag by up to `mostLag`. The get in a failed swap had the same fault.
 
-**Why it is open.** Each get would have to wait for its shard to date an entry, as an ordered one does. No mend was tried. A snapshot's revision is always fresh.
+**Fix.** [Gets are dated](../dated-gets.md). The script now has 0 of 40.
 
-**Test.** `TestAGetsHeaderHasEveryAnsweredPut` is marked.
+**Tests.** `TestAGetsHeaderHasEveryAnsweredPut`, and `TestEtcdClient` on a real union.

@@ -1,16 +1,15 @@
 # Without the councillors, a gateway's headers stand still
 
-> **Current.** Open.
+> **Current.** Fixed for a gateway that alone has lost them. Open while all machines have.
 
 **Found by** an independent, model-run test on real processes. Its script is `header-stands-still-without-councillors`.
 
-**How it shows.** A gateway is cut off from the councillors alone. After 40 s a get's header was 38 s below that of an earlier get, and a read at it gave a replaced value. The get's own value is fresh.
+**How it showed.** A gateway is cut off from the councillors alone. After 40 s a get's header was 38 s below that of an earlier get, and a read at it gave a replaced value. The get's own value was fresh.
 
-**Cause.** No caller is told a revision that the union's time may not have passed, so such a gateway gives the last time that it knew.
+**Cause.** No caller is told a revision that the union's time may not have passed, so such a gateway gave the last time that it knew.
 
-| Weighed, and not built | Why not |
-|---|---|
-| Refuse the get | [Gets must go on without the councillors](bug-http-gets-stop-without-councillors.md) |
-| Give the shard's clock, or count on by the gateway's timer | The union's time may have stopped, and a later write could then get a lower revision |
+**Fix.** The members' seals show whether they have the time. If so, a get that shows a header waits for the gateway to have it too, and is refused like a listing. Gets over HTTP, and `serializable` ones, [go on](bug-http-gets-stop-without-councillors.md).
 
-**Test.** `TestAGetsHeaderKeepsUpWithoutTheCouncillors` is marked.
+**What is left.** While nobody has the time, the header is the shard's clock. No write is being answered then, but the last ones before may lie above it. [Dated gets](../dated-gets.md#what-is-left) says why no better one can be had.
+
+**Tests.** `TestAGatewayThatAloneHasLostTheCouncillorsGivesNoOldHeader`. `TestAGetsHeaderHasEveryAnsweredPutWhileTheCouncillorsAreAway` is marked.

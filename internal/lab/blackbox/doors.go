@@ -172,6 +172,7 @@ func (g *gateway) etcdCall(ctx context.Context, c *Call, value, ifValue []byte, 
 	}
 	switch conditional := c.IfRev != always || c.IfValue != ""; {
 	case c.Op == "get":
+		get.Serializable = c.ID%2 == 0 // its value must be as fresh, though it is read another way
 		resp, err := g.kv.Range(ctx, get, options...)
 		read(resp.GetKvs())
 		return err

@@ -141,6 +141,7 @@ func (l *Load) drive(number int) {
 		switch draw := rng.IntN(100); {
 		case draw < 55:
 			op.Kind, op.Value, own, counts = client.Get, nil, &lanes[key].reads, l.fresh.reads
+			op.Undated = draw%2 == 0 // so that both ways of reading meet the faults
 		case draw < 75: // a plain put
 		case draw < 90:
 			op.If, op.Expect = true, seen

@@ -3,6 +3,7 @@ package hostiletest
 import (
 	"slices"
 
+	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -35,8 +36,9 @@ func (a *arsenal) dossier() (frames []frame.Frame) {
 
 	challenge, summons := proving.NewChallenge(self, near), proving.NewSummons(self, a.Signer.Member, a.shard, [16]byte{})
 	version := &reference.Version{Revision: 1, Write: entries[0].Requests[0]}
-	direct, err := a.honest.Get(a.Context(), a.key)
-	for ; err == nil && !direct.Signed().Direct; direct, err = a.honest.Get(a.Context(), a.key) {
+	undated := client.Op{Kind: client.Get, Key: a.key, Undated: true}
+	direct, err := a.honest.Do(a.Context(), undated)
+	for ; err == nil && !direct.Signed().Direct; direct, err = a.honest.Do(a.Context(), undated) {
 	}
 	a.Must(err)
 	txn := &reference.Txn{Client: self.Member, Actions: []reference.Action{{Op: reference.Get, Key: a.key}}}

@@ -28,7 +28,7 @@ func TestNodesGetTakesNoLockInABusyShard(t *testing.T) {
 				s.Session(bob).Start(op, timeout, done)
 				return nil
 			}
-			if got, err := outcomeOf(s, start, session.GetAtPresent([]byte("k"))); err != nil {
+			if got, err := outcomeOf(s, start, session.AtPresent(get("k"))); err != nil {
 				s.Fatal(err)
 			} else if string(got.Value) != "old" || got.Index < after+uint64(10*moment) {
 				s.Errorf("it got %q at revision %d, long after %d", got.Value, got.Index, after)

@@ -92,10 +92,12 @@ func (l *leader) entryTime() reference.Time { return max(timeless, l.latest()) }
 // The call waits apart, so that it delays no other. One that no honest client can have sent is refused.
 func (l *leader) holdBack(c call, latest reference.Time) bool {
 	srv := l.m.srv
-	if c.Request.IsRead() {
+	highest := c.Floor
+	if !c.Request.IsRead() {
+		highest = max(srv.highestIn(&c.Request), l.m.watermark())
+	} else if c.Floor == 0 || latest == 0 { // gets go on without the time
 		return false
 	}
-	highest := max(srv.highestIn(&c.Request), l.m.watermark())
 	if latest != 0 && highest <= latest {
 		return false
 	}

@@ -268,7 +268,7 @@ func (f *follower) forward(c call) {
 		f.m.srv.Out.Shed(c.from, request, frame.NotNow)
 		return
 	}
-	c.Call = &frame.Call{Epoch: f.m.epoch.Number, Request: c.Request, Value: c.Value}
+	c.Call = &frame.Call{Epoch: f.m.epoch.Number, Floor: c.Floor, Request: c.Request, Value: c.Value}
 	f.forwarded = append(f.forwarded, forwarded{call: c, request: request, charged: charged})
 	f.m.srv.Out.Forward(f.leader.ID, c.Call)
 }

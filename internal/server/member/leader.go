@@ -146,7 +146,7 @@ func (l *leader) isDateDue() bool {
 func (l *leader) take(c call) {
 	l.m.noteRest()
 	switch srv := l.m.srv; {
-	case !c.Request.IsRead() && l.holdBack(c, l.latest()):
+	case (!c.Request.IsRead() || c.Floor != 0) && l.holdBack(c, l.latest()):
 	case c.from.Member != c.Request.Client:
 		l.takeForwarded(c)
 	default:
@@ -182,6 +182,9 @@ func (l *leader) gather(latest reference.Time) (*reference.Entry, []transport.Pe
 			q, goes := l.lobby.admit(c)
 			if !goes {
 				continue
+			}
+			if c.Floor != 0 {
+				e.Time = latest
 			}
 			e.Requests, e.Values = append(e.Requests, q), append(e.Values, c.Value)
 			callers, bytes, weight = append(callers, c.from), bytes+len(c.Value), weight+c.weight()
