@@ -89,3 +89,5 @@ Five model-run readers, none of whom wrote the changes, read the existing tests 
 **Three tests of damaged receipts** demand that damage is reported. Parity now repairs that damage, so they first delete the parity, and are otherwise the same. `TestNoFlippedBitInAnyFileLosesAReceipt` demands the repair.
 
 **`TestCopiesThatAnEarlierReleaseHasFrozenAreSalvaged`** demanded that two lost inserts are repeated after a restore under earlier rules, where that can undo a delete. It now demands `doubtful` first, and then all that it did before, with the operator's word that nothing was deleted.
+
+**`TestADailyCheckpointHasOnlyNewValues…`** demanded the very saving that kept two days from rebuilding a shard. Under a new name it has the writer chain its checkpoints as ead48d02 did, and demands all that it did of those. So do two other tests of many days.

@@ -120,6 +120,9 @@ The exit status is 3 if the archives have no version of the key, and 1 if damage
 				fmt.Fprintf(&b, "\nSaved. Anyone can check it with: ledgerwatch-verify --charter FILE %s\n", strings.Join(shown.Files, " "))
 			}
 		}
+		if h.MayBeShort {
+			unsaved = errors.Join(unsaved, errors.New("the damage may hide a version: add another firm's archive"))
+		}
 		return errors.Join(cli.Report(cmd, shown, b.String()), unsaved)
 	}
 	return cmd

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -27,12 +28,9 @@ func serveCommand() *cobra.Command {
 	// place that does not fail with DIR. Give it on every server in production. Its cost is in journal/the-archive.md.
 	cmd.Flags().StringVar(&cfg.Archive, "archive", "", "the `DIR` to which all entries are added each second; keep it on other storage than --data")
 	listenFlag(cmd, &cfg.Listen)
-	cacheMiB := cmd.Flags().Uint32("cache-mib", 0, "memory for cached records, with a quarter more for their index, in `MiB` (default a quarter of --memory-mib, or 128)")
+	cacheMiB := cmd.Flags().Uint32("cache-mib", 0, "memory for cached records, with a quarter more for their index, in `MiB` (default a quarter of --memory-mib if that is given, or else up to 128)")
 	refillMiB := cmd.Flags().Uint32("refill-mib", server.DefaultRefillMiB, "how much of other servers' records to fetch in a second, in `MiB`")
-	// A limit keeps the server within its machine's memory: with 1,024 MiB it never passed 843 (journal/superseded/refilling.md). There is none by
-	// default, as the right one depends on the machine, and a low one slows bursts of large reads
-	// (journal/superseded/bug-c31-values-beyond-the-limit-on-memory.md). Set one on every server in production.
-	memoryMiB := cmd.Flags().Uint32("memory-mib", 0, "the most memory to use, caches included, in `MiB` (default no limit)")
+	memoryMiB := cmd.Flags().Uint32("memory-mib", 0, "the most memory to use, caches included, in `MiB` (default three quarters of the machine's or container's)")
 	// This stops a machine that is resumed from a snapshot of its memory before it signs anything. It is off by default, as hypervisors
 	// have no common place for the id. Give it wherever snapshots are possible. It costs one small read for each batch (journal/witnessing.md).
 	cmd.Flags().StringVar(&cfg.Generation, "generation", "", "a `FILE` with the machine's generation id, which changes when it is resumed from a snapshot")
@@ -42,15 +40,17 @@ func serveCommand() *cobra.Command {
 		}
 		self := cfg.Charter.Owner(cfg.Key).ID
 		seats := server.SeatsNeeded(cfg.Charter, self)
-		cache := cmp.Or(int(*cacheMiB), server.DefaultCacheMiB(int(*memoryMiB), seats))
-		if least := server.LeastMemoryMiB(cache, seats); *memoryMiB != 0 && int(*memoryMiB) < least {
+		memory, cache := int(*memoryMiB), cmp.Or(int(*cacheMiB), server.DefaultCacheMiB(int(*memoryMiB), seats))
+		if memory == 0 {
+			memory, cache = server.DefaultMemoryMiB(tuning.MachineMemory(os.DirFS("/"))>>20, int(*cacheMiB), seats)
+		} else if least := server.LeastMemoryMiB(cache, seats); memory < least {
 			return fmt.Errorf("--memory-mib %d leaves too little beside the caches for the %d seats that this server may need and what other firms may send: give at least %d, or lower --cache-mib",
-				*memoryMiB, seats, least)
+				memory, seats, least)
 		}
 		cfg.Routes, cfg.CacheBytes, cfg.Logger = m.routesFile, cache<<20, d.Logger()
 		cfg.RefillBytes = int(*refillMiB) << 20
-		tuning.SpareTheCollector(server.GarbageMiB(int(*memoryMiB)) << 20)
-		if cfg.MemoryBytes = int(*memoryMiB) << 20; cfg.MemoryBytes != 0 {
+		tuning.SpareTheCollector(server.GarbageMiB(memory) << 20)
+		if cfg.MemoryBytes = memory << 20; cfg.MemoryBytes != 0 {
 			tuning.LimitMemory(cfg.MemoryBytes, cfg.IndexBytes())
 		}
 		cfg.Processors = tuning.ForServer()

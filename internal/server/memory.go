@@ -1,6 +1,10 @@
 package server
 
-import "quayside.example/ledgerwatch/charter"
+import (
+	"cmp"
+
+	"quayside.example/ledgerwatch/charter"
+)
 
 // workMiB is what a server with up to fewSeats needs beside its caches, while one firm sends all that it can.
 const workMiB, fewSeats = 360, 64
@@ -22,6 +26,17 @@ func DefaultCacheMiB(memoryMiB, seats int) int {
 		return 128
 	}
 	return max(minCacheMiB, min(memoryMiB/4, (memoryMiB-LeastMemoryMiB(0, seats))/3*2))
+}
+
+// DefaultMemoryMiB returns the limit and the caches of a server that was given no limit. The machine's memory is 0 if it is unknown,
+// and the caches' if none was given. Other processes may share the machine, so the caches do not grow with it.
+func DefaultMemoryMiB(machineMiB, givenCacheMiB, seats int) (memoryMiB, cacheMiB int) {
+	memoryMiB = machineMiB / 4 * 3
+	cacheMiB = cmp.Or(givenCacheMiB, min(DefaultCacheMiB(0, seats), DefaultCacheMiB(memoryMiB, seats)))
+	if machineMiB == 0 {
+		return 0, cacheMiB
+	}
+	return max(memoryMiB, LeastMemoryMiB(cacheMiB, seats)), cacheMiB
 }
 
 // GarbageMiB is how much garbage may gather between collections. Beyond the most, they cost too little to matter.

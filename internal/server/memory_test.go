@@ -38,3 +38,13 @@ func TestAServerTakesOnlyTheSeatsThatFitInItsMemory(t *testing.T) {
 	union.Start("s3")
 	union.AwaitHome()
 }
+
+func TestAServerHasALimitOnMemoryByDefault(t *testing.T) {
+	for _, c := range []struct{ machine, givenCache, memory, cache int }{
+		{0, 0, 0, 128}, {64 << 10, 0, 48 << 10, 128}, {600, 0, 450, 60}, {256, 0, 384, 16}, {1024, 1000, 1860, 1000},
+	} {
+		if memory, cache := server.DefaultMemoryMiB(c.machine, c.givenCache, 24); memory != c.memory || cache != c.cache {
+			t.Errorf("%+v: the limit is %d MiB, and the caches have %d", c, memory, cache)
+		}
+	}
+}

@@ -17,7 +17,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-forbidden-import-writes-half.md](bug-forbidden-import-writes-half.md): an import into a book wrote the payments without the accounts, and an `--out` replaced a private key.
 - [bug-backup-drops-the-salvage-file.md](bug-backup-drops-the-salvage-file.md): a backup left out the only copy of salvaged writes, and was labelled with an older format.
 - [bug-archive-without-its-mount.md](bug-archive-without-its-mount.md): a server whose archive's device was not mounted wrote to the root disk, with no warning.
-- [bug-two-days-do-not-rebuild.md](bug-two-days-do-not-rebuild.md): open; daily checkpoints build on earlier ones.
+- [bug-two-days-do-not-rebuild.md](bug-two-days-do-not-rebuild.md): daily checkpoints built on earlier ones, so two days were not enough.
 - [bug-rebuild-since-drops-the-last-day.md](bug-rebuild-since-drops-the-last-day.md): a late `--since`, days in a second folder, or one wrong clock cost a rebuild its writes or histories.
 - [bug-renewals-use-up-the-quota.md](bug-renewals-use-up-the-quota.md): each renewal was a version, so idle locks used up a firm's quota and were lost.
 - [bug-evicted-disk-is-never-salvaged.md](bug-evicted-disk-is-never-salvaged.md): a late disk of an evicted server gave no salvage file, and no word.
@@ -148,6 +148,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Wrong answers (W)
 
+- [bug-archive-history-misses-damaged-keys.md](bug-archive-history-misses-damaged-keys.md): damage to a list of keys, or a removed file, hid a version in silence.
+- [bug-verify-blames-a-rotated-key.md](bug-verify-blames-a-rotated-key.md): an honest archive was called short for what its server's next key had vouched for.
 - [bug-revert-denies-its-own-write.md](bug-revert-denies-its-own-write.md): a key that a program updated after its revert was reported as left alone.
 - [bug-fill-keeps-false-salts.md](bug-fill-keeps-false-salts.md): a rogue supplier could plant false salts, and confirm them if it stayed.
 - [bug-header-revision-misses-a-put.md](bug-header-revision-misses-a-put.md): a get's header can lie below an answered put of another shard.
@@ -318,7 +320,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Crashes (C)
 
-- [bug-full-disk-cannot-start.md](bug-full-disk-cannot-start.md): a server needs a little room to open its index, before it can free any garbage (open).
+- [bug-no-limit-on-memory-by-default.md](bug-no-limit-on-memory-by-default.md): a server had no limit on memory unless it was given one.
+- [bug-full-disk-cannot-start.md](bug-full-disk-cannot-start.md): a server whose disk had nothing free could not start, and so could not free its garbage.
 - [bug-stand-in-fills-its-own-disk.md](bug-stand-in-fills-its-own-disk.md): after `absence` a stand-in fetched a shard into a nearly full disk, and exited.
 - [bug-sighup-ends-every-process.md](bug-sighup-ends-every-process.md): SIGHUP killed gateways and servers, and made councillors panic.
 - [bug-slow-backup-fills-the-servers-disk.md](bug-slow-backup-fills-the-servers-disk.md): a backup kept every file that was written while it ran.

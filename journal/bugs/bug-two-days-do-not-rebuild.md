@@ -1,6 +1,6 @@
 # The last two days of an archive are not enough to rebuild a shard
 
-> **Current.** Open. The manual now asks for 45 days, which is a weaker promise and no mend.
+> **Current.** Fixed.
 
 **Found by** an independent, model-run test, with the script `moved-archive-days-break-the-rebuild` and `HOT=1`.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Of 30 daily checkpoints, 29 have only the values that are new since the one before. So a rebuild needs every checkpoint back to the last whole one.
 
-**What was done.** Days that were moved to another folder are now read as part of the same archive, if that folder is given too.
+**Fix.** Each daily checkpoint has every value. Asking for 45 days, as the manual did for a while, was a weaker promise and no mend. Days that were moved to another folder are read as part of the same archive, if that folder is given too.
 
-**Not tried.** A whole checkpoint each day would keep the promise. It would write every record again each day.
+**Cost.** An archive now grows each day by its server's records, where it grew by their trie and the new values. For a server of 50 GB that is 0.6 MB a second more, by arithmetic. Nothing less keeps the promise: two days that rebuild a shard must hold each of its values.
 
-**Test.** `TestTheLastTwoDaysAloneRebuildAShard` is marked as expected to fail. It rebuilds from all days, deletes all but three, and tries again.
+**Tests.** `TestTheLastTwoDaysAloneRebuildAShard` deletes all days but three. `TestDailyCheckpointsThatBuildOnEachOtherSpareTheEarlierEntries` reads the checkpoints of ead48d02.

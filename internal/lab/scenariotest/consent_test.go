@@ -2,8 +2,12 @@ package scenariotest
 
 import (
 	"testing"
+	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/lab/sim"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // With no council, x consents to a seat and does not get it. Its next process knows nothing of that, and has no room.
@@ -69,4 +73,24 @@ func TestARestoreIsAdvisedToServersThatHaveRoom(t *testing.T) {
 		s.loseAllSince(func() {})
 		s.expect(bob, "k", "old")
 	})
+}
+
+// Every disk is nearly full, so no other server can stand in.
+func TestMembersWithLittleRoomServeAgainAfterARestart(t *testing.T) {
+	for name, restarted := range map[string][]charter.ID{"one": {c}, "two": {a, b}, "all": {a, b, c}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{}, func(s *scene) {
+				s.Wait(3 * second)
+				for _, id := range servers {
+					s.FillDisk(id, time.Hour)
+				}
+				s.Kill(restarted...)
+				s.Wait(5 * second)
+				s.Start(restarted...)
+				if _, err := s.try(alice, session.Op{Kind: reference.Delete, Key: []byte("k")}, 30*second); err != nil {
+					s.Error(err)
+				}
+			})
+		})
+	}
 }

@@ -38,6 +38,7 @@ type archive struct {
 
 	// These follow from its heads.
 	server      string
+	keys        []charter.ID // under which that has written it, oldest first. It owes only what those have vouched for
 	files       int
 	first, last time.Time
 	isClosed    bool // its last file is that of a planned stop
@@ -95,7 +96,7 @@ func Find(c *charter.Charter, dirs ...string) (*Archives, error) {
 }
 
 // join makes one archive of the folders that continue each other, as when a firm has moved its older days to other storage.
-// Each day's image builds on those before it.
+// An image may build on those before it.
 func (a *Archives) join() {
 	endedBy := map[wire.Hash]*archive{}
 	byBeginning := slices.SortedFunc(slices.Values(a.each), func(x, y *archive) int { return x.volumes[0].began.Compare(y.volumes[0].began) })
@@ -281,6 +282,9 @@ func (a *Archives) load(one *archive, isWanted func(charter.Shard) bool) (blocks
 func (one *archive) take(h *signedHead, c *charter.Charter) {
 	if one.files++; one.files == 1 {
 		one.first = h.time
+	}
+	if !slices.Contains(one.keys, h.server) {
+		one.keys = append(one.keys, h.server)
 	}
 	one.server, one.last, one.isClosed = c.Of(h.union).Member(h.server).Name, h.time, h.isLast
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,6 +43,7 @@ func (s *server) passDays(days int) {
 
 func TestAWindowThatBeginsAfterTheLastImageLosesNothing(t *testing.T) {
 	r := newRig(t, 1)
+	r.servers[0].chainsImages = true
 	r.servers[0].passDays(2)
 	for _, since := range []time.Duration{-time.Hour, 3 * imageEvery} {
 		a := must(Find(r.Charter, r.dir))
@@ -55,6 +57,7 @@ func TestAWindowThatBeginsAfterTheLastImageLosesNothing(t *testing.T) {
 func TestDaysThatHaveBeenMovedAwayAreReadAsOneArchive(t *testing.T) {
 	r := newRig(t, 1)
 	s := r.servers[0]
+	s.chainsImages = true
 	s.passDays(3)
 	cold := t.TempDir()
 	for _, day := range must(listDays(s.dir))[:2] {
@@ -65,6 +68,24 @@ func TestDaysThatHaveBeenMovedAwayAreReadAsOneArchive(t *testing.T) {
 	a.LoadEnough(nil)
 	r.expectRestored(a)
 	r.expectFindings(must(Open(r.Charter, s.dir, cold)), nil)
+}
+
+// Three days are kept, so the last 48 hours are whole at any time of day.
+func TestTheLastTwoDaysAloneRebuildAShard(t *testing.T) {
+	r := newRig(t, 1)
+	s := r.servers[0]
+	s.passDays(5)
+	r.expectRestored(r.open(s))
+	days := must(listDays(s.dir))
+	for _, day := range days[:len(days)-3] {
+		must(0, os.RemoveAll(filepath.Join(s.dir, day)))
+	}
+	a, d := r.open(s), disk.NewMemory()
+	c := must(store.Open(d, charter.NewChecker(r.Charter), 1<<20)).Copy(0)
+	if _, err := a.Restore(0, c, func() error { return disk.CommitAndSync(d) }); err != nil || c.Ran() != r.Shards[0].Machine.Point() {
+		t.Errorf("the last days are not enough: the rebuild has reached entry %d: %v", c.Ran().Index, err)
+	}
+	r.expectRecords(a, must(a.Settled(a.Shards())))
 }
 
 func TestARestoreIsDatedByTheEntryThatItReaches(t *testing.T) {
@@ -131,13 +152,13 @@ func TestAHomeOwesNothingForTheTimeInWhichItsSeatWasElsewhere(t *testing.T) {
 	back, moved := chartertest.Amended(added, charter.Change{Kind: charter.DrainServer, Name: "s5"}), 0
 	for shard := range charter.Shard(32) {
 		for _, id := range first.Home(shard) {
-			name := first.Member(id).Name
-			if isAway := !isHomeOf(added, name, shard); wasAway(back, name, shard, gap{firstCharter: 1, lastCharter: 2}) != isAway {
+			name, keys := first.Member(id).Name, []charter.ID{id}
+			if isAway := !isHomeOf(added, keys, shard); wasAway(back, keys, shard, gap{firstCharter: 1, lastCharter: 2}) != isAway {
 				t.Errorf("the seat of %s in shard %d has moved: %t", name, shard, isAway)
 			} else if isAway {
 				moved++
 			}
-			if isHomeOf(back, name, shard) && wasAway(back, name, shard, gap{firstCharter: 2, lastCharter: 2}) {
+			if isHomeOf(back, keys, shard) && wasAway(back, keys, shard, gap{firstCharter: 2, lastCharter: 2}) {
 				t.Errorf("%s is excused a gap after its return to shard %d", name, shard)
 			}
 		}
@@ -170,4 +191,48 @@ func TestTheFilesOfAnAbandonedSuccessorAreNoDamage(t *testing.T) {
 	r.expectFindings(must(Open(kept, s.dir)), s, Damaged) // as yet, the reader may be the one with the wrong charter
 	runIn(kept)
 	r.expectFindings(must(Open(kept, s.dir)), nil)
+}
+
+// The other archive shows vouches by s1's first key, which the archive of its next key does not owe. Nor would the first key's owe the next one's.
+func TestAnArchiveOwesOnlyWhatItsOwnKeyHasVouchedFor(t *testing.T) {
+	r := newRig(t, 2)
+	r.archived(4)
+	first, other := r.servers[0], r.servers[1]
+	first.kill()
+	other.kill()
+	rotation := chartertest.RotateKey(r.Charter, first.name)
+	rotation.Address = "127.0.0.1:1"
+	rotated, dir := chartertest.Amended(r.Charter, rotation), t.TempDir()
+	next := charter.NewSigner(rotated, chartertest.KeyOf(rotated, rotated.Named(first.name).ID))
+	w := Start(Config{Dir: dir, Checker: charter.NewChecker(rotated), Signer: next, Logger: slog.New(slog.DiscardHandler)})
+	w.Feed(must(store.Open(disk.NewMemory(), charter.NewChecker(rotated), 1<<20)), nil, nil)
+	must(0, w.End(0))
+	w.Close()
+	r.expectFindings(must(Open(rotated, first.dir, other.dir, dir)), nil)
+}
+
+func TestNoDamageHidesAVersionInSilence(t *testing.T) {
+	for name, spoil := range map[string]func(path string) error{
+		"its keys": func(path string) error {
+			content := must(os.ReadFile(path))
+			clear(content[preamble:][:len(must(readKeys(path)))])
+			return os.WriteFile(path, content, 0o600)
+		},
+		"removed": os.Remove,
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2)
+			r.archived(3)
+			s, key := r.servers[0], []byte(r.keys[0][1])
+			must(0, s.writer.End(s.now)) // so that a later file follows
+			s.kill()
+			must(0, spoil(slices.Max(s.sections())))
+			if h := must(Find(r.Charter, s.dir)).History(key); !h.MayBeShort {
+				t.Errorf("it does not tell of the damage, and has %d versions of 3", len(h.Runs[0].Versions))
+			}
+			if h := r.open(r.servers...).History(key); h.MayBeShort || len(h.Runs[0].Versions) != 3 {
+				t.Errorf("a sound archive does not make up for it: %+v", h)
+			}
+		})
+	}
 }

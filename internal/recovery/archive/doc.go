@@ -30,7 +30,7 @@
 // A section has a shard's entries after one point through another, and the receipt of the last. Its path leads from that entry's summary,
 // so the receipt proves its versions too. A version has its value only if a transaction left it. Any other is in the entry.
 //
-// An image has the state at the point "to", in numbered parts. Unless "from" is zero, it leaves out the versions and values that the image there has.
+// An image has the state at the point "to", in numbered parts. Unless "from" is zero, it leaves out the versions and values that the image there has. Only ead48d02 wrote such images.
 //
 // A mark is the server's word that no version at or below a revision comes after an entry. A position is the writer's note of how far it has come.
 // A volume's first file has all amendments and positions, and later files have the positions that have changed.

@@ -227,13 +227,24 @@ func readAt(f *os.File, size, offset, length int64) ([]byte, error) {
 	return b, err
 }
 
+var errKeysChanged = fmt.Errorf("its list of keys: %w", errChanged)
+
+// readKeys checks the list against the file's head, since a lookup passes over a file on its word.
 func readKeys(path string) ([]byte, error) {
+	h, err := readHead(path, nil)
+	if err != nil {
+		return nil, err
+	}
 	f, err := open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	return readAt(f.File, f.size, int64(preamble), f.keysLength)
+	list, err := readAt(f.File, f.size, int64(preamble), f.keysLength)
+	if err == nil && wire.Sum(list) != h.keys {
+		return nil, errKeysChanged
+	}
+	return list, err
 }
 
 // A signedHead is that of a file whose signature has been checked.

@@ -20,6 +20,8 @@ type History struct {
 	Runs []Run
 	// GivenUp are the versions that had receipts, and that a restore has lost.
 	GivenUp []Version
+	// MayBeShort says that damage may hide a version: it was found, and no archive that is free of it has the newest.
+	MayBeShort bool
 }
 
 // A Run is versions that name each other.
@@ -91,6 +93,11 @@ func (a *Archives) History(key []byte) *History {
 			h.GivenUp, isListed[s.hash] = append(h.GivenUp, s.Version), true
 		}
 	}
+	findings := a.Findings()
+	h.MayBeShort = len(findings) > 0 && !slices.ContainsFunc(sightings, func(s sighting) bool {
+		isOfIts := func(f Finding) bool { return f.Archive == s.in.file.archive.dir }
+		return len(h.Runs) > 0 && s.hash == h.Runs[0].Versions[0].hash && !slices.ContainsFunc(findings, isOfIts)
+	})
 	return h
 }
 
@@ -154,11 +161,15 @@ func (a *Archives) searchFile(f *file, shard charter.Shard, key, fingerprint []b
 		a.noteFile(f, err)
 		return nil
 	}
+	_, unlisted := readKeys(f.path)
+	if unlisted != nil {
+		a.noteFile(f, unlisted)
+	}
 	for _, k := range h.storedIn(f) {
 		if k.shard != shard {
 			continue
 		}
-		if keys, err := k.readKeys(); err == nil && !bytes.Contains(keys, fingerprint) {
+		if keys, err := k.readKeys(); err == nil && unlisted == nil && !bytes.Contains(keys, fingerprint) {
 			continue
 		}
 		versions, err := k.readVersions()

@@ -33,10 +33,19 @@ func appendFingerprint(b []byte, recordKey wire.Hash) []byte {
 
 func (v volume) indexPath() string { return filepath.Join(v.path, indexName) }
 
+// placesAndHoles returns every place up to that of the volume's last file, so that a file which has been removed fails to be read.
+func (v volume) placesAndHoles() (all []int, err error) {
+	places, err := v.places()
+	for place := range slices.Max(append(places, -1)) + 1 {
+		all = append(all, place)
+	}
+	return all, err
+}
+
 // buildIndex leaves out the files that cannot be read, and then returns an error too.
 func (v volume) buildIndex() ([]byte, error) {
 	var rows [buckets][]byte
-	places, err := v.places()
+	places, err := v.placesAndHoles()
 	for _, place := range places {
 		keys, unread := readKeys(v.file(place))
 		if unread != nil {
@@ -75,7 +84,7 @@ func (v volume) find(fingerprint []byte) (places []int, err error) {
 		}
 		return slices.Compact(places), nil
 	}
-	places, err = v.places()
+	places, err = v.placesAndHoles()
 	return slices.DeleteFunc(places, func(place int) bool {
 		keys, err := readKeys(v.file(place))
 		return err == nil && !bytes.Contains(keys, fingerprint)

@@ -8,12 +8,8 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-const (
-	// imageEvery is how often a shard gets an image, so that to rebuild it takes no more than a day's entries.
-	imageEvery = 24 * time.Hour
-	// mostDepth bounds the images that build on each other. The next has every value again.
-	mostDepth = 30
-)
+// imageEvery is how often a shard gets an image, so that to rebuild it takes no more than a day's entries.
+const imageEvery = 24 * time.Hour
 
 // progress is a writer's knowledge of one shard. The feed's sections are written as they come, even if the archive lacks
 // something before them. The newest run of those is ahead, and counts once the mender has reached it.
@@ -91,13 +87,13 @@ func (g *progress) mending(m mark) *job {
 }
 
 func (g *progress) needsImage(now time.Time) bool {
-	return g.whole.Index > g.image.Index && now.Sub(g.imagedAt).Abs() >= imageEvery // a wrong clock may have dated the last
+	return g.whole.Index > 0 && now.Sub(g.imagedAt).Abs() >= imageEvery // a wrong clock may have dated the last
 }
 
-// imaging returns the job for a shard's daily image.
-func (g *progress) imaging() *job {
+// imaging returns the job for a shard's daily image. It builds on no other, so that the last two days of an archive are enough by themselves.
+func (g *progress) imaging(asEarlier bool) *job {
 	j := &job{shard: g.shard}
-	if g.depth < mostDepth && g.image.Era == g.whole.Era {
+	if asEarlier && g.image.Era == g.whole.Era {
 		j.from = g.image.Point
 	}
 	return j

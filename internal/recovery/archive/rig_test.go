@@ -50,8 +50,9 @@ type server struct {
 	ahead   atomic.Int64 // of its wall clock
 	stalled atomic.Pointer[chan struct{}]
 
-	misdating time.Duration // of the files that it signs again
-	note      string        // see [Config.Note]
+	misdating    time.Duration // of the files that it signs again
+	note         string        // see [Config.Note]
+	chainsImages bool
 }
 
 func newRig(t *testing.T, servers int) *rig {
@@ -103,7 +104,7 @@ func (r *rig) payment() *reference.Txn {
 func (s *server) start() {
 	checker := charter.NewChecker(s.Charter)
 	s.store = must(store.Open(s.disk, checker, 1<<20))
-	s.writer = Start(Config{Dir: s.dir, Note: s.note, Checker: checker, Signer: s.signer(), Logger: slog.New(slog.DiscardHandler), Now: s.wall})
+	s.writer = Start(Config{Dir: s.dir, Note: s.note, Checker: checker, Signer: s.signer(), Logger: slog.New(slog.DiscardHandler), Now: s.wall, chainsImages: s.chainsImages})
 	s.feed = s.writer.Feed(s.store, func(shard charter.Shard) uint64 { return s.store.Copy(shard).Settled() }, func() {})
 }
 

@@ -12,7 +12,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/reference"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // slack is by how much archives that were copied or stopped at the same moment may differ at their ends.
@@ -52,8 +51,8 @@ type verifier struct {
 	mu        sync.Mutex
 	report    Report
 	summaries map[*archive]*Summary
-	// lastVouch has the ledger's time of each server's, in any shard and any archive.
-	lastVouch map[string]reference.Time
+	// lastVouch has the ledger's time of each key's, in any shard and any archive.
+	lastVouch map[charter.ID]reference.Time
 	owing     []owing
 }
 
@@ -67,7 +66,7 @@ type owing struct {
 
 // Verify checks all that [Archives.Load] has found, which it is given the same shards as.
 func (a *Archives) Verify(only []charter.Shard) *Report {
-	v := &verifier{Archives: a, summaries: map[*archive]*Summary{}, lastVouch: map[string]reference.Time{}}
+	v := &verifier{Archives: a, summaries: map[*archive]*Summary{}, lastVouch: map[charter.ID]reference.Time{}}
 	for _, one := range a.each {
 		v.summaries[one] = &Summary{Dir: one.dir, Server: one.server, Files: one.files, First: one.first, Last: one.last, IsClosed: one.isClosed}
 		v.report.Archives = append(v.report.Archives, v.summaries[one])
@@ -95,9 +94,8 @@ func (a *Archives) Verify(only []charter.Shard) *Report {
 func (v *verifier) checkIndex(one *archive, in volume) {
 	places, _ := in.places()
 	for _, place := range places {
-		h, err := readHead(in.file(place), nil)
-		if keys, _ := readKeys(in.file(place)); err == nil && wire.Sum(keys) != h.keys {
-			v.noteFile(&file{path: in.file(place), archive: one}, errChanged)
+		if _, err := readKeys(in.file(place)); errors.Is(err, errKeysChanged) {
+			v.noteFile(&file{path: in.file(place), archive: one}, err)
 		}
 	}
 	f, size, err := openPlain(in.indexPath())
@@ -106,7 +104,7 @@ func (v *verifier) checkIndex(one *archive, in volume) {
 	} else if err == nil {
 		defer f.Close()
 		index, _ := readAt(f, size, 0, size)
-		if want, _ := in.buildIndex(); !bytes.Equal(index, want) {
+		if want, unread := in.buildIndex(); unread == nil && !bytes.Equal(index, want) {
 			err = errors.New("it does not fit the volume's files; without it, lookups read those")
 		}
 	}
@@ -174,8 +172,8 @@ type debt struct {
 }
 
 func (v *verifier) checkShard(shard charter.Shard) {
-	all, covers, debts := new(cover), map[*archive]*cover{}, map[string][]debt{}
-	lastVouch := map[string]reference.Time{}
+	all, covers, debts := new(cover), map[*archive]*cover{}, map[charter.ID][]debt{}
+	lastVouch := map[charter.ID]reference.Time{}
 	for _, k := range v.shards[shard].sections {
 		s, one, kept := v.openSection(k), k.file.archive, v.kept(&k.block)
 		if s == nil {
@@ -191,10 +189,10 @@ func (v *verifier) checkShard(shard charter.Shard) {
 		}
 		_ = all.add(s, k, kept) // what it leaves out, its own archive's cover has found
 		for _, vouch := range s.Final.Vouches {
-			name := v.Charter().Member(vouch.By.Seal.Server).Name
-			lastVouch[name] = max(lastVouch[name], s.clock)
+			id := vouch.By.Seal.Server
+			lastVouch[id] = max(lastVouch[id], s.clock)
 			if vouch.HasResults() && s.lastWrite > 0 && s.lastWrite <= kept && !v.window.isBefore(k.file.time.Add(-slack)) {
-				debts[name] = append(debts[name], debt{s.lastWrite, s.clock, k.file})
+				debts[id] = append(debts[id], debt{s.lastWrite, s.clock, k.file})
 			}
 		}
 	}
@@ -209,8 +207,8 @@ func (v *verifier) checkShard(shard charter.Shard) {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for name, at := range lastVouch {
-		v.lastVouch[name] = max(v.lastVouch[name], at)
+	for id, at := range lastVouch {
+		v.lastVouch[id] = max(v.lastVouch[id], at)
 	}
 	for _, gap := range all.gaps {
 		if len(covers) > 1 {
@@ -221,7 +219,11 @@ func (v *verifier) checkShard(shard charter.Shard) {
 		v.report.Whole++
 	}
 	for _, one := range v.each {
-		v.judge(one, shard, covers[one], images[one], debts[one.server])
+		var owed []debt
+		for _, id := range one.keys {
+			owed = append(owed, debts[id]...)
+		}
+		v.judge(one, shard, covers[one], images[one], owed)
 	}
 }
 
@@ -240,7 +242,7 @@ func (v *verifier) checkKeys(s *Section, k *stored) {
 func (v *verifier) judge(one *archive, shard charter.Shard, c *cover, images []*image, debts []debt) {
 	summary, reached := v.summaries[one], uint64(0)
 	summary.Images += len(images)
-	isHome, wasHome := homeOf(v.Charter(), one.server, shard)
+	isHome, wasHome := homeOf(v.Charter(), one.keys, shard)
 	for _, m := range v.starts(shard) {
 		if slices.Contains(images, m) {
 			reached = max(reached, m.point().Index)
@@ -249,7 +251,7 @@ func (v *verifier) judge(one *archive, shard charter.Shard, c *cover, images []*
 	if c != nil {
 		summary.Shards, summary.Versions, reached = summary.Shards+1, summary.Versions+c.versions, max(reached, c.end.Index)
 		for _, gap := range c.gaps {
-			if wasHome && !wasAway(v.Charter(), one.server, shard, gap) || slices.ContainsFunc(debts, gap.has) {
+			if wasHome && !wasAway(v.Charter(), one.keys, shard, gap) || slices.ContainsFunc(debts, gap.has) {
 				v.note(one, Gap, "it lacks %s", gap.text)
 			}
 		}
@@ -274,7 +276,7 @@ func (v *verifier) judge(one *archive, shard charter.Shard, c *cover, images []*
 // Attack: a firm cuts its archive short, and claims a crash. Defence: the others' receipts have its later vouches, with the ledger's times.
 func (v *verifier) judgeEnd(o owing) {
 	for _, d := range o.debts {
-		mayHaveCrashed := v.lastVouch[o.server].Sub(d.at) <= slack && o.last.Sub(d.shown.time) <= slack
+		mayHaveCrashed := v.lastVouch[o.keys[len(o.keys)-1]].Sub(d.at) <= slack && o.last.Sub(d.shown.time) <= slack
 		if !mayHaveCrashed && !isExcused(o.archive, d.shown) {
 			v.note(o.archive, Short, "it has shard %d up to entry %d, but its server has vouched for a write at entry %d, as %s shows", o.shard, o.reached, d.index, d.shown.path)
 			return
@@ -283,23 +285,23 @@ func (v *verifier) judgeEnd(o owing) {
 	v.summaries[o.archive].Trailing++
 }
 
-func isHomeOf(c *charter.Charter, server string, shard charter.Shard) bool {
+func isHomeOf(c *charter.Charter, keys []charter.ID, shard charter.Shard) bool {
 	home := c.Home(shard)
-	return slices.ContainsFunc(home[:], func(id charter.ID) bool { return c.Member(id).Name == server })
+	return slices.ContainsFunc(home[:], func(id charter.ID) bool { return slices.Contains(keys, id) })
 }
 
 // homeOf reports whether a shard is at home on a server, and whether it ever was. Otherwise the server answers only for the times in which it stood in.
-func homeOf(c *charter.Charter, server string, shard charter.Shard) (is, was bool) {
+func homeOf(c *charter.Charter, keys []charter.ID, shard charter.Shard) (is, was bool) {
 	for version := c.Version(); version >= 0 && !was; version-- {
-		was = isHomeOf(c.At(version), server, shard)
+		was = isHomeOf(c.At(version), keys, shard)
 	}
-	return isHomeOf(c, server, shard), was
+	return isHomeOf(c, keys, shard), was
 }
 
 // wasAway reports whether a shard had its home elsewhere at some time in a gap. The server then owes only what it has vouched for.
-func wasAway(c *charter.Charter, server string, shard charter.Shard, g gap) bool {
+func wasAway(c *charter.Charter, keys []charter.ID, shard charter.Shard, g gap) bool {
 	for version := g.firstCharter; version <= min(cmp.Or(g.lastCharter, c.Version()), c.Version()); version++ {
-		if !isHomeOf(c.At(version), server, shard) {
+		if !isHomeOf(c.At(version), keys, shard) {
 			return true
 		}
 	}

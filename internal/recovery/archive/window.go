@@ -8,7 +8,7 @@ import (
 )
 
 // imagesReach is how far before a window images are looked for, since those in it build on them. It leaves room for days on which a server was down.
-const imagesReach = mostDepth * imageEvery * 3 / 2
+const imagesReach = longestChain * imageEvery * 3 / 2
 
 // imageFingerprint begins the keys of each part of an image, so that an index names the files with those too.
 var imageFingerprint = []byte("image\n")
@@ -81,3 +81,6 @@ func (w window) placesIn(volumes []volume, i int) ([]int, error) {
 func (w window) overlaps(volumes []volume, i int) bool {
 	return !w.isAfter(volumes[i].began) && (i+1 == len(volumes) || !w.isBefore(volumes[i+1].began))
 }
+
+// longestChain is how many images may build on each other in an archive of ead48d02.
+const longestChain = 30

@@ -40,6 +40,9 @@ type Config struct {
 	Logger  *slog.Logger
 	// Now dates the files. It is time.Now if nil.
 	Now func() time.Time
+
+	// chainsImages has each daily image build on the last, as in the archives of ead48d02. It is for tests that those can still be read.
+	chainsImages bool
 }
 
 // A Writer appends to an archive, on a goroutine of its own. After any failure it forgets all that it knew, and begins again from what the directory has.
@@ -209,7 +212,7 @@ func (w *Writer) assign() {
 			slices.ContainsFunc(w.extras, func(x mended) bool { return x.job.shard == m.shard }) {
 			continue
 		}
-		if w.job = g.imaging(); isBehind {
+		if w.job = g.imaging(w.cfg.chainsImages); isBehind {
 			w.job = g.mending(m)
 			break
 		}

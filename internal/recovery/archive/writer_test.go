@@ -153,9 +153,11 @@ func TestALongOutageLeavesAReportedGapAndACheckpoint(t *testing.T) {
 	r.expectRecords(both, inGap)
 }
 
-func TestADailyCheckpointHasOnlyNewValuesAndSparesTheEarlierEntries(t *testing.T) {
+// The images are as ead48d02 wrote them: each has only the new values.
+func TestDailyCheckpointsThatBuildOnEachOtherSpareTheEarlierEntries(t *testing.T) {
 	r := newRig(t, 1)
 	s, old := r.servers[0], strings.Repeat("old", 10000)
+	s.chainsImages = true
 	r.Union.Run(0, r.client.Put(r.keys[0][3], old))
 	for day := 1; day <= 3; day++ {
 		r.archived(2)

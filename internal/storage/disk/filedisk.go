@@ -24,6 +24,8 @@ type Options struct {
 	FS         vfs.FS       // the operating system's if nil
 	// Holding, if set, says whether a batch keeps its processor while it is written and synced: see [tuning.Holding].
 	Holding func() bool
+	// Reserve keeps room in which the disk can be opened once all else is full, as a server needs and a backup does not.
+	Reserve bool
 	// Eager collects garbage without a pause, for tests.
 	Eager bool
 }
@@ -81,6 +83,9 @@ type fileDisk struct {
 	unflushed int64
 	collector collector
 
+	keepsReserve bool
+	reserved     int64 // the maintainer's too
+
 	wake                        chan struct{}
 	stopped, maintained, failed chan struct{}
 
@@ -110,12 +115,15 @@ func Open(dir string, o Options) (Disk, error) {
 		return nil, fmt.Errorf("cannot lock %s; stop the other server that uses it, or check its permissions: %w", dir, err)
 	}
 	d := &fileDisk{
-		files: files{fs: o.FS, dir: dir, full: cmp.Or(o.FileBytes, 64<<20), holding: o.Holding}, lock: lock,
+		files: files{fs: o.FS, dir: dir, full: cmp.Or(o.FileBytes, 64<<20), holding: o.Holding}, lock: lock, keepsReserve: o.Reserve,
 		top: newLayer(), frozenAt: time.Now(), layerAge: layerAge, annex: annex{now: time.Now}, readers: new(atomic.Int32),
 		wake: make(chan struct{}, 1), stopped: make(chan struct{}), maintained: make(chan struct{}), failed: make(chan struct{}),
 	}
 	d.progress.L, d.collector = &d.mu, collector{d: d, due: true, eager: o.Eager, notBefore: time.Now().Add(collectEvery)}
 	d.collector.scrubber = scrubber{every: scrubEvery, turns: scrubTurns, at: time.Now().Add(scrubEvery)}
+	if d.reserved, err = releaseReserve(&d.files); err != nil {
+		return nil, errors.Join(CannotWrite(dir, err), lock.Close())
+	}
 	options := d.indexOptions(o)
 	defer options.FileCache.Unref()
 	if d.index, err = pebble.Open(dir, options); errors.Is(err, syscall.ENOSPC) {
@@ -134,6 +142,7 @@ func Open(dir string, o Options) (Disk, error) {
 			return nil, errors.Join(err, d.closeFiles())
 		}
 	}
+	d.growReserve()
 	go d.maintain()
 	return d, nil
 }

@@ -76,6 +76,7 @@ func (d *fileDisk) maintain() {
 		case <-d.wake:
 		case <-tick.C:
 			err = d.checkPresence()
+			d.growReserve()
 		case <-d.stopped:
 			return
 		}

@@ -11,8 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
 // A smallFS says that it has a size, and notes whether its files have ever outgrown that.
@@ -158,9 +156,10 @@ func TestADiskWhoseDirectoryIsDeletedStops(t *testing.T) {
 
 // All of its files of values are garbage, so deleting any would make room.
 func TestADiskWithNothingFreeOpens(t *testing.T) {
-	knownbug.Open(t, "a full disk cannot start", "no space left on device")
 	fs := &smallFS{FS: vfs.NewMem()}
 	d := openByHand(fs)
+	d.keepsReserve = true
+	d.growReserve()
 	d.putRoomy(Settled)
 	for i := range uint64(roomValues) {
 		d.Delete(slotKey(testShard, i))
@@ -179,4 +178,27 @@ func TestADiskWithNothingFreeOpens(t *testing.T) {
 		t.Fatalf("it does not open: %v", err)
 	}
 	orPanic(opened.Close())
+	if left := fs.used(); left > fs.size.Load()/2 {
+		t.Errorf("%d bytes of %d are still used", left, fs.size.Load())
+	}
+}
+
+func TestTheReserveGrowsWithTheDataToOneFile(t *testing.T) {
+	fs := &smallFS{FS: vfs.NewMem()}
+	d := openByHand(fs)
+	d.keepsReserve = true
+	grown := func() int64 {
+		for range 2 * reserveSteps {
+			d.growReserve()
+		}
+		return got(fs.Stat(d.files.reservePath())).Size()
+	}
+	if size := grown(); size > roomFile/100 {
+		t.Errorf("an empty disk reserves %d bytes", size)
+	}
+	d.putRoomy(Settled)
+	if size := grown(); size < roomFile*7/8 || size > roomFile*9/8 {
+		t.Errorf("a disk of many files reserves %d bytes", size)
+	}
+	orPanic(d.Close())
 }
