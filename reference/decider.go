@@ -25,8 +25,8 @@ func (t *Txn) EarliestBirth() Time { return max(t.Deadline, Time(MaxLife)+1) - T
 // Decider returns the shard that decides a transaction which [Txn.HasDecider].
 func (t *Txn) Decider(c *charter.Charter) charter.Shard { return t.shardOf(c, t.DecidingKey) }
 
-// usualDecidingKey prefers the payer's, so that no other shard's stall can hold its money.
-func (t *Txn) usualDecidingKey() []byte {
+// UsualDecidingKey prefers the payer's, so that no other shard's stall can hold its money.
+func (t *Txn) UsualDecidingKey() []byte {
 	for _, suits := range []func(Action) bool{
 		func(a Action) bool { return a.Op == Add && a.By < 0 && !a.Else },
 		func(a Action) bool { return a.Op != Get },

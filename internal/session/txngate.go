@@ -6,22 +6,23 @@ import (
 	"slices"
 	"time"
 
-	"quayside.example/ledgerwatch/internal/window"
+	"quayside.example/ledgerwatch/internal/session/door"
 	"quayside.example/ledgerwatch/reference"
 )
 
 // A txnGate lets no more transactions across shards be under way than have ended lately, so that each takes about that long at most.
 //
-// Among many accounts no one shard has much to do, however great the overload, and so the waits of txnqueue.go hold nothing back.
-// Votes would then come after their deadlines, and all work would be in vain. An attempt that follows a conflict does not count, as it waits for locks.
+// Otherwise votes would come after their deadlines, and all work would be in vain. An attempt has its place before it waits for room at
+// any shard (txnqueue.go), so the excess waits only here, where the door sees it. An attempt that follows a conflict does not count, as it waits for locks.
 type txnGate struct {
 	waiting  []gated
 	passed   []gated // until the tick after they end, or seem to have stalled
+	weight   int     // of those
 	ended    float64 // about so many have, lately
 	late     int     // attempts, less those that were quick since
 	quickest time.Duration
 	flow     flow
-	backlog  window.Backlog
+	door     door.Door
 }
 
 // A gated attempt has been in its list since some time.
@@ -32,23 +33,23 @@ type gated struct {
 
 var errGated = fmt.Errorf("%w (the union is sent more transactions than it can make)", ErrOverloaded)
 
+// weight returns for how many plain payments an attempt counts.
+func (a *txnAttempt) weight() int { return max(len(a.parts)/plainActions, 1) }
+
 // leastGated may always be under way.
 const leastGated = 8
 
 // hasRoom has some for a few in any case, but for fewer while attempts are late: the first few of all clients can be too many.
-func (g *txnGate) hasRoom() bool { return len(g.passed) < max(int(g.ended), fewCalls-g.late) }
+func (g *txnGate) hasRoom() bool { return g.weight < max(int(g.ended), fewCalls-g.late) }
 
-// admit decides whether a new transaction across shards may come to the gate. It is asked before any shard is: in an overload
+// admit decides whether a new transaction across shards may wait at its busiest key, and at the gate. It is asked before any shard is: in an overload
 // many seem quiet, and reading their clocks for transactions that are then refused would crowd out the others.
-func (g *txnGate) admit(timeout, now time.Duration) error {
-	var waiting int
-	var waited time.Duration
-	// While all that are under way are young, the gate is still opening, and its rate says nothing of the union's.
-	if isOpening := len(g.passed) > 0 && now-g.passed[0].since < lately(g.quickest)/2; len(g.waiting) > 0 && !isOpening {
-		waiting, waited = len(g.waiting), g.flow.last-max(g.waiting[0].since, g.flow.since)
+func (t *coordination) admit(q *keyQueue, timeout, now time.Duration) error {
+	all := t.begun - t.ended
+	if q != nil && !q.door.Admits(door.Load{Waiting: len(q.waiting), All: all}, timeout, now) {
+		return errBusyKey
 	}
-	g.backlog.Came(1, waiting, waited, now)
-	if waiting > 0 && g.flow.isAtWork(now) && !g.backlog.Admits(waiting, waited, window.MayWait(timeout, g.flow.took)) {
+	if !t.gate.door.Admits(door.Load{Waiting: len(t.gate.waiting), All: all}, timeout, now) {
 		return errGated
 	}
 	return nil
@@ -56,7 +57,7 @@ func (g *txnGate) admit(timeout, now time.Duration) error {
 
 func (g *txnGate) enter(a *txnAttempt) {
 	if len(a.parts) == 1 || a.aborts > 0 && !a.hasLapsed {
-		a.begin()
+		a.enqueue(0)
 		return
 	}
 	now := a.s.host.Now()
@@ -71,22 +72,26 @@ func (g *txnGate) enter(a *txnAttempt) {
 func (g *txnGate) release(now time.Duration) {
 	for len(g.waiting) > 0 && g.hasRoom() {
 		a := g.waiting[0].txnAttempt
+		if g.waiting[0].since < now {
+			g.door.Served(now)
+		}
 		g.waiting[0], g.waiting, g.passed = gated{}, g.waiting[1:], append(g.passed, gated{a, now})
-		a.begin()
+		g.weight += a.weight()
+		a.enqueue(0)
 	}
 }
 
 func (g *txnGate) tick(now time.Duration) {
 	g.ended *= 1 - float64(TickEvery)/float64(lately(g.quickest))
 	g.passed = slices.DeleteFunc(g.passed, func(a gated) bool {
-		took := now - a.since
-		if a.hasWaited { // for a lock, which says nothing of the load
-			return true
+		switch took := now - a.since; {
+		case a.hasWaited: // for a lock, which says nothing of the load
+		case a.isOver || took > max(longestLife, 8*a.s.latency):
+			g.learn(a.txnAttempt, took, now)
+		case !a.isInOutage(now):
+			return false
 		}
-		if !a.isOver && took <= max(longestLife, 8*a.s.latency) {
-			return a.isInOutage(now)
-		}
-		g.learn(a.txnAttempt, took, now)
+		g.weight -= a.weight()
 		return true
 	})
 	g.refuse(errGated, func(a gated) bool { return g.flow.hasOutlasted(a.since, a.deadline) || now >= a.deadline })
@@ -98,17 +103,18 @@ func (g *txnGate) learn(a *txnAttempt, took, now time.Duration) {
 	isDecided, hasLapsed := a.isOver && a.tally.IsDecided(), a.tally.Cause == reference.CauseLate
 	switch {
 	case hasLapsed || took > lately(g.quickest):
-		g.late = min(g.late+1, fewCalls-leastGated)
+		g.late = min(g.late+a.weight(), fewCalls-leastGated)
 	case took <= lately(g.quickest)/2:
-		g.late = max(g.late-1, 0)
+		g.late = max(g.late-a.weight(), 0)
 	}
 	if isDecided {
 		g.flow.goesOn(now)
 		g.flow.took = took
 	}
 	if isDecided && !hasLapsed {
-		g.ended, g.quickest = g.ended+1, min(cmp.Or(g.quickest, MaxTimeout), took)
-		g.backlog.Served(1, took, now)
+		// A slow one earns less, or the gate would grow without end when all its attempts end together.
+		part := min(float64(lately(g.quickest))/float64(took), 1)
+		g.ended, g.quickest = g.ended+part*part*float64(a.weight()), min(cmp.Or(g.quickest, MaxTimeout), took)
 	}
 }
 
@@ -116,7 +122,7 @@ func (g *txnGate) learn(a *txnAttempt, took, now time.Duration) {
 // all the room and cost the union nothing. In an overload a shard with so many calls answers some.
 func (a *txnAttempt) isInOutage(now time.Duration) bool {
 	for i := range a.parts {
-		if p := &a.parts[i]; p.call != nil && p.shard.count > fewCalls/4 && !a.s.seemsToServe(p.shard, now) {
+		if p := &a.parts[i]; (p.call != nil || a.decider == nil) && p.shard.count > fewCalls/4 && !a.s.seemsToServe(p.shard, now) {
 			return true
 		}
 	}

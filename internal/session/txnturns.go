@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -87,6 +88,9 @@ func (t *coordinator) joinRivals() {
 			}
 		}
 		t.done = done // so that it leaves only once
+		if t.s.txns.ended++; t.queue != nil {
+			t.queue.leave(t)
+		}
 		done(r, err)
 	}
 }
@@ -125,18 +129,22 @@ func (a *txnAttempt) planTurns(now time.Duration) {
 //
 // Rivals that share many keys so queue at one shard, and hold nothing meanwhile. Where each was last blocked is a matter of chance:
 // they would begin at different shards, and abort each other at every attempt (journal/bugs/bug-rivals-begin-at-different-shards.md).
-func (a *txnAttempt) busiestPart() (busiest *participant) {
-	if len(a.body.Actions) <= plainActions {
-		return nil
+func (a *txnAttempt) busiestPart() *participant {
+	if key := a.busiestKey(2); key != nil && len(a.body.Actions) > plainActions {
+		return a.partOn(a.s.charter().ShardOf(key))
 	}
-	most := 2
-	for key := range a.keysNeededAlone {
-		rivals := a.s.txns.rivals[string(key)]
-		if rivals < most {
-			continue
-		}
-		if p := a.partOn(a.s.charter().ShardOf(key)); busiest == nil || rivals > most || p.shard.id < busiest.shard.id {
-			most, busiest = rivals, p
+	return nil
+}
+
+// busiestKey returns nil unless so many of the session's transactions need one of its keys alone.
+func (t *coordinator) busiestKey(least int) (busiest []byte) {
+	union := t.s.charter()
+	isLower := func(key []byte) bool {
+		return cmp.Or(cmp.Compare(union.ShardOf(key), union.ShardOf(busiest)), bytes.Compare(key, busiest)) < 0
+	}
+	for key := range t.keysNeededAlone {
+		if rivals := t.s.txns.rivals[string(key)]; rivals > least || rivals == least && (busiest == nil || isLower(key)) {
+			least, busiest = rivals, key
 		}
 	}
 	return busiest

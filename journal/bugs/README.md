@@ -359,11 +359,10 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-time-to-live-jumps-the-queue.md](bug-time-to-live-jumps-the-queue.md): each `LeaseTimeToLive` was an urgent write.
 - [bug-txns-with-one-lease-go-one-by-one.md](bug-txns-with-one-lease-go-one-by-one.md): Txns that wrote nothing, or waited for a stopped shard, held up the others.
 - [bug-payments-overload-collapses.md](bug-payments-overload-collapses.md): starved servers replaced each other, until almost no payment was made.
-- [bug-busy-key-refuses-late.md](bug-busy-key-refuses-late.md): open; nothing bounds the queue for one key's lock.
 - [bug-busy-key-refuses-late.md](bug-busy-key-refuses-late.md): nothing bounded the queue for one key's lock.
 - [bug-rivals-begin-at-different-shards.md](bug-rivals-begin-at-different-shards.md): transactions that shared many keys aborted each other until their time ran out.
-- [bug-flood-starves-others-locks.md](bug-flood-starves-others-locks.md): open; a flood's delay lowers what a shared key can serve.
-- [bug-batches-are-refused-late.md](bug-batches-are-refused-late.md): open; the gate's door does not see the shards' queues.
+- [bug-flood-starves-others-locks.md](bug-flood-starves-others-locks.md): a flood's delay lowered what a shared key can serve.
+- [bug-batches-are-refused-late.md](bug-batches-are-refused-late.md): the gate's door did not see the shards' queues.
 - [bug-equal-stalls-move-seats.md](bug-equal-stalls-move-seats.md): chance made one of many equal servers seem slow.
 - [bug-lone-stalls-excuse-a-slow-server.md](bug-lone-stalls-excuse-a-slow-server.md): rare stalls of others, or one firm's word, kept a slow server in its seats.
 - [bug-crashed-server-stays-out-for-minutes.md](bug-crashed-server-stays-out-for-minutes.md): its wait doubled up to 512 s.

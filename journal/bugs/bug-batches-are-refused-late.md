@@ -1,6 +1,6 @@
 # In a mild overload batches wait for seconds, and some are refused late
 
-> **Current.** Open. It is a case of H3242.
+> **Current.** Mended. It was a case of H3242.
 
 **Found by** an independent, model-run test, with the script `batches-are-refused-late`, in one run of three.
 
@@ -15,7 +15,7 @@
 | No queues at the shards | 173, but 30 at the onset | 0.8 |
 | Servers parse a stored transaction only once | 190 | 0.9 |
 
-**Not tried.** The door could count those that wait at the shards too. It must not then refuse everyone for one busy account.
+**Mend.** A transaction takes its place at the gate first, and waits at its shards only then. So the excess waits where [the door](../doors-and-shares.md) sees it. A wide one takes more places.
 
-**Test.** `TestAnExcessOfBatchesIsRefusedPromptly` is marked as expected to fail. On simulated servers, at about 1.5 times the capacity, the median batch takes 6 s, and none is yet refused after 14 s. It passes without the shards' queues. Its batches have nine actions, and not 32 payments.
+**Test.** `TestAnExcessOfBatchesIsRefusedPromptly` and `TestThreeTimesTheCapacityInTransactionsIsShedAndEnds`. Before the mend the first failed: on simulated servers, at about 1.5 times the capacity, the median batch takes 6 s, and none is yet refused after 14 s. It passes without the shards' queues. Its batches have nine actions, and not 32 payments.
 At 2.3 times the capacity, two such runs also fell to 5 and 22 batches a second, where one without those queues made 63. That was not tried on real processes.

@@ -1,6 +1,6 @@
 # One firm's flood fails the other firms' payments that need a lock
 
-> **Current.** Open. It is a case of H3404.
+> **Current.** Mended, as far as servers can. It is a case of H3404.
 
 **Found by** an independent, model-run test, with the script `flood-starves-others-locks`.
 
@@ -10,6 +10,6 @@
 
 **What failed.** A client's gate of 400 ms left 39% failing, and [rooms](../rooms-for-transactions.patch) 81%.
 
-**Not tried.** A server would have to bound the delay that one firm's work gives the others, and refuse that firm's excess.
+**Mend.** Servers [pace the flood](../../internal/server/pacing/pacing.go) while it holds up another firm's locks. [The trials and the cost](../doors-and-shares.md#a-share-for-each-firm) are recorded apart.
 
-**Test.** `TestAFloodFailsNoOtherFirmsPaymentsThatNeedALock` is marked as expected to fail. On simulated servers, 300 callers of one firm raise the other's median to 7 s, and 15 of its 96 payments fail. It passes without the flood.
+**Test.** `TestAFloodFailsNoOtherFirmsPaymentsThatNeedALock` fails without the mend. On simulated servers, 300 callers of one firm raise the other's median to 7 s, and 15 of its 96 payments fail. It passes without the flood.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -84,7 +83,6 @@ func playBusyKey(t *testing.T, script func(s *scene, capacity float64)) {
 }
 
 func TestTheExcessAtABusyKeyIsRefusedAtOnce(t *testing.T) {
-	knownbug.Open(t, "busy-key-refuses-late", "refuse the rest at once")
 	labtest.Thorough(t)
 	playBusyKey(t, func(s *scene, capacity float64) {
 		s.offerLocking(3*capacity, 10*second)

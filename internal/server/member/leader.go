@@ -2,12 +2,14 @@ package member
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/server/pacing"
 	"quayside.example/ledgerwatch/internal/server/policy"
 	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -23,6 +25,7 @@ type leader struct {
 	untimely  fairQueue     // the calls that wait for this server's latest
 	timelyAt  time.Duration // when the first of those may go
 	window    window.Window
+	quickest  pacing.Quickest
 	lobby     lobby
 	aging     aging
 	forwarded [2]queue   // by follower. These go first, since a follower complains if they are not answered
@@ -280,6 +283,9 @@ func (l *leader) complete() {
 			l.window.Answered(first.sent, first.weight, now)
 		}
 		l.lobby.holders.measure(now - first.sent.At)
+		if slices.ContainsFunc(first.entry.Requests, func(q reference.Request) bool { return !q.IsRead() }) { // others wait for no disk
+			l.m.srv.Pacer.NoteEntry(&l.quickest, now-first.sent.At, now)
+		}
 		l.answer(first)
 		l.pass(first)
 		if l.hasServed, l.m.servedAt = true, now; first.entry.Time != 0 {

@@ -9,7 +9,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -84,7 +83,6 @@ func (s *scarce) paymentAmong(client string, accounts int) []session.Action {
 
 // Bob's payments all put one key, at 0.4 times what it takes in calm. Alice names none of his keys.
 func TestAFloodFailsNoOtherFirmsPaymentsThatNeedALock(t *testing.T) {
-	knownbug.Open(t, "flood-starves-others-locks", "the other firm has paid for the flood")
 	s := newScarce(t)
 	locking := txnStream{stream{client: "c2"}, func() session.Txn {
 		return session.Txn{Then: append(s.paymentAmong("c2", 100), session.Action{Kind: reference.Put, Key: []byte("last-payment")})}
@@ -104,22 +102,25 @@ func TestAFloodFailsNoOtherFirmsPaymentsThatNeedALock(t *testing.T) {
 	}
 }
 
-// A batch adds to eight accounts on as many shards, and puts a record on a ninth.
-func TestAnExcessOfBatchesIsRefusedPromptly(t *testing.T) {
-	knownbug.Open(t, "batches-are-refused-late", "batches wait for seconds")
-	s := newScarce(t)
+// batches draws those that add to eight accounts on as many shards, and put a record on a ninth.
+func (s *scarce) batches() func() session.Txn {
 	var accounts [][]byte
 	for shard := range charter.Shard(8) {
 		accounts = append(accounts, []byte(referencetest.Key(s.Charter(), shard, "account")))
 	}
-	batches := txnStream{stream{client: "c1"}, func() (txn session.Txn) {
+	return func() (txn session.Txn) {
 		for _, key := range accounts {
 			txn.Then = append(txn.Then, session.Action{Kind: reference.Add, Key: key, By: 1})
 		}
 		record := referencetest.Key(s.Charter(), charter.Shard(8+s.draw.IntN(8)), fmt.Sprint(s.draw.Uint64()))
 		txn.Then = append(txn.Then, session.Action{Kind: reference.Put, Key: []byte(record)})
 		return txn
-	}}
+	}
+}
+
+func TestAnExcessOfBatchesIsRefusedPromptly(t *testing.T) {
+	s := newScarce(t)
+	batches := txnStream{stream{client: "c1"}, s.batches()}
 	const rate = 96 // the union can make about two thirds of those
 	s.offerTxns(batches, rate, 8*second)
 	later := s.offerTxns(batches, rate, 6*second)

@@ -1,0 +1,258 @@
+// Package pacing holds a firm's flood back while it starves other firms' transactions. It does no I/O and is given its time.
+//
+// Equal turns give each firm its calls, but a flood still makes every round long. A plain call only takes longer then.
+// A lock passes on once in a few rounds, so its key serves a tenth of what it did, and those who need it run out of time.
+//
+// So a server limits the rate of each firm's new calls while two things hold: a firm that makes few calls has transactions that wait
+// for locks, and most of the server's entries are late. The limit falls until they are not. If those transactions starve all the same,
+// it falls until entries are nearly as quick as can be. At any other time there is none, since long rounds serve the most calls (journal/doors-and-shares.md).
+//
+// Attack: a firm feigns waits, and delays its vouches, to have another held back. Defence: the limit is never
+// below an eighth of what the server has lately taken, which is about an equal share.
+package pacing
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/window"
+	"quayside.example/ledgerwatch/reference"
+)
+
+const (
+	// The limit is reviewed so often, and then falls or rises by a factor.
+	reviewEvery, fall, rise = 100 * time.Millisecond, 0.7, 1.04
+	// An entry is slow if it takes twice as long as its shard's quickest, and slowSlack more. With lateSlack more it is late, as under no healthy load.
+	slowSlack, lateSlack = 8 * time.Millisecond, 32 * time.Millisecond
+	// A firm counts as waiting for locks for so long after it was seen to.
+	waitsFor = 3 * time.Second
+	// It starves for starvesFor once three of its transactions have come with a seniority of longWait, within seniorsWithin.
+	longWait, seniorsWithin, starvesFor = 500 * time.Millisecond, 2 * time.Second, 10 * time.Second
+	// No firm is held below lightPart times the rate of one that waits, or below one part in leastPart of the peak.
+	lightPart, leastPart = 4, 8
+	// Pacing begins only if one firm has so much weight under way.
+	floodWeight = 12 * orderedWeight
+	// If the least limit has not helped at so many reviews in a row, the delay has another cause, and there is no limit for restsFor.
+	mostInVain, restsFor = 20, 10 * time.Second
+	// The peak takes about peakFor to be forgotten.
+	peakFor = time.Minute
+	// A firm may save up its rate for so long.
+	burst = 40 * time.Millisecond
+	// So many bytes of one firm's calls may be held.
+	mostBytes = 8 << 20
+	// An ordered call counts for so many direct reads.
+	orderedWeight = 4
+)
+
+// A Pacer is for one goroutine. The zero value is ready.
+type Pacer struct {
+	firms               []*firm
+	limit               float64       // of each firm's weight in a second, or 0 for none
+	peak                float64       // of all firms' together
+	entries, slow, late int           // since the last review
+	took                time.Duration // by those, in sum
+	inVain              int           // reviews in a row at which the least limit did not help
+	restsUntil          time.Duration
+	reviewedAt          time.Duration
+	creditedAt          time.Duration
+}
+
+type firm struct {
+	id                       charter.Firm
+	taken                    float64 // since the last review
+	rate                     float64
+	seniors                  [2]senior // the last two
+	waitsUntil, starvesUntil time.Duration
+	credit                   float64
+	// The steps of transactions go first, since those may hold locks on other shards.
+	steps, others []Held
+	bytes         int
+}
+
+type senior struct {
+	began reference.Time // the same for all its attempts
+	at    time.Duration
+}
+
+// A Held call waits for its firm's rate to cover it.
+type Held struct {
+	From transport.Peer
+	Call frame.Call
+	at   time.Duration
+}
+
+// A Verdict says what is to become of a call.
+type Verdict uint8
+
+// A call is to be handled now, or is kept for [Pacer.Release], or is to be turned away.
+const (
+	Pass Verdict = iota
+	Keep
+	Shed
+)
+
+func weight(q *frame.Call) float64 {
+	if q.Direct {
+		return 1
+	}
+	return float64(orderedWeight * window.Weight(len(q.Value)))
+}
+
+func (p *Pacer) firm(id charter.Firm) *firm {
+	i := slices.IndexFunc(p.firms, func(f *firm) bool { return f.id == id })
+	if i < 0 {
+		i, p.firms = len(p.firms), append(p.firms, &firm{id: id})
+	}
+	return p.firms[i]
+}
+
+// Take judges a call of some firm's client. A step passes if it ends a transaction, or if that waits for locks, which hold it back already.
+func (p *Pacer) Take(id charter.Firm, from transport.Peer, q *frame.Call, now time.Duration) Verdict {
+	if q.IsFinishing() {
+		return Pass
+	}
+	f, step := p.firm(id), q.Request.Step
+	if step != nil && step.Txn != nil && f.noteWaits(step.Txn, now) {
+		return Pass
+	}
+	switch {
+	case f.bytes == 0 && (p.limit == 0 || f.credit > 0):
+		f.charge(q)
+		return Pass
+	case f.bytes >= mostBytes:
+		return Shed
+	}
+	kept := Held{from, *q, now}
+	if f.bytes += q.Size(); step != nil {
+		f.steps = append(f.steps, kept)
+	} else {
+		f.others = append(f.others, kept)
+	}
+	return Keep
+}
+
+// noteWaits reports whether a transaction shows that it waits for locks. A client that has met one has that key's shard decide.
+func (f *firm) noteWaits(t *reference.Txn, now time.Duration) bool {
+	if t.Seniority >= longWait {
+		f.noteSenior(t, now)
+	} else if len(t.Consents) > 0 || !t.HasDecider() || bytes.Equal(t.DecidingKey, t.UsualDecidingKey()) {
+		return false
+	}
+	f.waitsUntil = now + waitsFor
+	return true
+}
+
+// noteSenior takes a step of a transaction that has long been trying. One or two may just be unlucky.
+func (f *firm) noteSenior(t *reference.Txn, now time.Duration) {
+	began := t.Birth - min(t.Birth, reference.Time(t.Seniority))
+	if slices.ContainsFunc(f.seniors[:], func(s senior) bool { return s.began == began }) {
+		return
+	}
+	if oldest := f.seniors[1]; oldest.began != 0 && now-oldest.at < seniorsWithin {
+		f.starvesUntil = now + starvesFor
+	}
+	f.seniors = [...]senior{{began, now}, f.seniors[0]}
+}
+
+func (f *firm) charge(q *frame.Call) {
+	w := weight(q)
+	f.taken, f.credit = f.taken+w, f.credit-w
+}
+
+// Quickest is about the least time that one shard's entries take. It creeps up, so that a slower disk or way is learned.
+type Quickest struct{ took, at time.Duration }
+
+// NoteEntry learns how long an entry took that the server has led.
+func (p *Pacer) NoteEntry(q *Quickest, took, now time.Duration) {
+	q.took += time.Duration(float64(q.took) * (now - q.at).Seconds() / peakFor.Seconds())
+	q.took, q.at = min(cmp.Or(q.took, took), took), now
+	p.took += took
+	if p.entries++; took > 2*q.took+slowSlack {
+		p.slow++
+	}
+	if took > 2*q.took+lateSlack {
+		p.late++
+	}
+}
+
+// Release lets time pass, and hands over the calls that may go. It drops those whose callers have given up.
+func (p *Pacer) Release(now time.Duration, handle func(Held)) {
+	if now-p.reviewedAt >= reviewEvery {
+		p.review(now)
+	}
+	earned := p.limit * (now - p.creditedAt).Seconds()
+	p.creditedAt = now
+	for _, f := range p.firms {
+		if f.credit = min(f.credit+earned, p.limit*burst.Seconds()); p.limit == 0 {
+			f.credit = 0
+		}
+		for f.bytes > 0 && (p.limit == 0 || f.credit > 0) {
+			if h := f.pop(); h.Call.Spend(now - h.at) {
+				f.charge(&h.Call)
+				handle(h)
+			}
+		}
+	}
+}
+
+func (f *firm) pop() (h Held) {
+	queue := &f.steps
+	if len(f.steps) == 0 {
+		queue = &f.others
+	}
+	h, (*queue)[0], *queue = (*queue)[0], Held{}, (*queue)[1:]
+	f.bytes -= h.Call.Size()
+	return h
+}
+
+// measure updates the rates. It returns the highest, and the lowest of a firm that waits for locks, or -1.
+func (p *Pacer) measure(now time.Duration) (heaviest, waiter float64) {
+	elapsed, all := (now - p.reviewedAt).Seconds(), 0.0
+	waiter = -1
+	for _, f := range p.firms {
+		f.rate, f.taken = (2*f.rate+f.taken/elapsed)/3, 0
+		all, heaviest = all+f.rate, max(heaviest, f.rate)
+		if now < f.waitsUntil && (waiter < 0 || f.rate < waiter) {
+			waiter = f.rate
+		}
+	}
+	if p.limit == 0 { // or else the least limit would follow the limit down
+		p.peak *= 1 - elapsed/peakFor.Seconds()
+	}
+	p.peak = max(all, p.peak)
+	return heaviest, waiter
+}
+
+func (p *Pacer) review(now time.Duration) {
+	heaviest, waiter := p.measure(now)
+	least := max(p.peak/leastPart, lightPart*waiter)
+	isHolding := slices.ContainsFunc(p.firms, func(f *firm) bool { return f.bytes > 0 })
+	isStarving := slices.ContainsFunc(p.firms, func(f *firm) bool { return now < f.starvesUntil && lightPart*f.rate < heaviest })
+	isHarmed := waiter >= 0 && (2*p.late > p.entries || isStarving && 2*p.slow > p.entries)
+	isFlooded := heaviest > least && heaviest*p.took.Seconds() >= floodWeight*float64(p.entries)
+	if p.inVain++; 2*p.late <= p.entries || p.limit == 0 || p.limit*fall > least {
+		p.inVain = 0
+	}
+	switch {
+	case p.inVain > mostInVain:
+		p.limit, p.restsUntil = 0, now+restsFor
+	case p.limit == 0:
+		if isHarmed && isFlooded && now >= p.restsUntil {
+			p.limit = max(heaviest*fall, least)
+		}
+	case isHarmed:
+		p.limit = max(min(p.limit, heaviest)*fall, least)
+	case !isHolding && p.limit > 2*heaviest && !isStarving:
+		p.limit = 0
+	case waiter < 0:
+		p.limit /= fall
+	case isHolding:
+		p.limit *= rise
+	}
+	p.entries, p.slow, p.late, p.took, p.reviewedAt = 0, 0, 0, 0, now
+}

@@ -1,0 +1,81 @@
+package pacing_test
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/server/pacing"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/reference"
+)
+
+const (
+	step                        = 10 * time.Millisecond
+	heavy, light   charter.Firm = 1, 2
+	offeredPerStep              = 20
+)
+
+// A server is sent a flood by one firm, and a step of a transaction by another in each tenth of a second.
+type server struct {
+	pacing.Pacer
+	quickest pacing.Quickest
+	now      time.Duration
+}
+
+// run returns the share of the flood that is taken. An entry's time follows from how many of its calls were just taken.
+func (s *server) run(t *testing.T, length, seniority time.Duration, entryTime func(taken int) time.Duration) float64 {
+	all := 0
+	for range length / step {
+		s.now += step
+		taken := 0
+		for range offeredPerStep {
+			if s.Take(heavy, transport.Peer{}, &frame.Call{Left: time.Second}, s.now) == pacing.Pass {
+				taken++
+			}
+		}
+		txn := &reference.Txn{Birth: reference.Time(s.now), Seniority: seniority}
+		if s.now%(10*step) == 0 && s.Take(light, transport.Peer{}, &frame.Call{Request: reference.Request{Step: &reference.Step{Txn: txn, Prepare: true}}}, s.now) != pacing.Pass {
+			t.Fatal("the light firm is held back")
+		}
+		if s.Take(heavy, transport.Peer{}, &frame.Call{Request: reference.Request{Step: &reference.Step{Txn: txn}}}, s.now) != pacing.Pass {
+			t.Fatal("a step that ends a transaction is held back")
+		}
+		s.Release(s.now, func(pacing.Held) { taken++ })
+		s.NoteEntry(&s.quickest, entryTime(taken), s.now)
+		all += taken
+	}
+	return float64(all) / float64(offeredPerStep*length/step)
+}
+
+func newServer() *server {
+	s := &server{now: time.Hour}
+	s.NoteEntry(&s.quickest, 10*time.Millisecond, s.now)
+	return s
+}
+
+func byLoad(taken int) time.Duration { return time.Duration(10+4*taken) * time.Millisecond }
+
+func TestAFloodIsHeldBackOnlyWhileItStarvesAnotherFirm(t *testing.T) {
+	s := newServer()
+	if share := s.run(t, 3*time.Second, 0, byLoad); share != 1 {
+		t.Errorf("while nobody waits for a lock, %.2f is taken", share)
+	}
+	s.run(t, 2*time.Second, time.Second, byLoad)
+	if share := s.run(t, 5*time.Second, time.Second, byLoad); share < 0.11 || share > 0.3 {
+		t.Errorf("while another firm starves, %.2f is taken", share)
+	}
+	s.run(t, 5*time.Second, 0, byLoad)
+	if share := s.run(t, 3*time.Second, 0, byLoad); share != 1 {
+		t.Errorf("afterwards %.2f is taken", share)
+	}
+}
+
+func TestNobodyIsHeldBackForLongOrInQuickRoundsForWaitsOfAnotherCause(t *testing.T) {
+	for took, least := range map[time.Duration]float64{12 * time.Millisecond: 1, 200 * time.Millisecond: 0.8} {
+		if share := newServer().run(t, 24*time.Second, time.Second, func(int) time.Duration { return took }); share < least {
+			t.Errorf("with entries of %v, %.2f is taken", took, share)
+		}
+	}
+}

@@ -1,0 +1,64 @@
+# Doors for transactions, and a share for each firm
+
+> **Current.**
+
+## The problem
+
+Three scripts broke promises 38 and 52: [a busy key](bugs/bug-busy-key-refuses-late.md) and [batches](bugs/bug-batches-are-refused-late.md) were refused only after seconds, and [one firm's flood](bugs/bug-flood-starves-others-locks.md) failed the others' payments.
+In the first two, transactions waited where no door saw them: at a key's shard, or in the client's queues for each shard.
+
+**The real runs below say little about speed.** The host withheld 4 to 29% of the processors, and its disk at times took a second to sync. One program's capacity varied threefold within ten minutes. Each figure is one run.
+
+## One door
+
+A transaction across shards waits in two places: at its busiest key, if it has a rival for one, and at the gate. Both have [the same door](../internal/session/door/door.go).
+It takes its place at the gate before it waits at any shard, and a wide one takes a place for every three shards.
+
+The hard part is that callers who wait for their answers must not be taken for a flood. Once refused they call again, and then look just like one. That undid the first door. So:
+
+- The door shuts only if the queue **and** the client's transactions in all have grown at four samples, 0.4 s apart. A pool that grows does so at one or two, and callers that move between keys at none.
+- It opens after 30 s in any case, and then after twice as long each time. A wrong guess thus ends. A flood that ends within about 6 s of an opening leaves a queue for up to 4 s.
+
+| Tried, in simulated time | What happened |
+|---|---|
+| A rival keeps its place at the key until it is done | Two that waited for an account kept the key idle. The racers' backlog grew, and rivals for six keys made 43 to 57, against 74 |
+| **It keeps it only while it waits for that shard's vote** | 74, and the racers' p99 was 1.8 to 2.5 s |
+| Growth of all transactions over the whole run of samples | The start of a pool counted, and 23 of a crowd were refused |
+| A transaction's age counts all of its wait in the client | No better: 52 and 70. A long queue would also outrank other clients |
+| The gate keeps the shards' `Backlog`, and wide transactions skip the shards' queues | At three times the capacity, batches were refused after 6 s. They end in waves, so the gate seemed to be still opening |
+| The same, with shorter periods and shedding | Worse: payments too, after 7 s |
+| The new door, behind the shards' queues | 870 of 1,200 payments waited at the shards, unseen |
+| The gate first, and wide transactions skip the shards' queues | A mild overload of batches still had a median of 5 s |
+| **The gate first, for all** | See below |
+
+When all attempts end together, the gate used to grow without end, since it let in as many as had just ended and some more. Batches then took 2.5 s, and lapsed. An attempt that is slower than the gate's target now earns less than one place.
+
+| Simulated, three times the capacity | Capacity | Made a second | Refusals after 2 s | p99 from 2 s after the end |
+|---|--:|--:|---|--:|
+| Payments | 182 | 290 | all at once | 0.13 s |
+| Batches | 54 | 62 | all at once | 0.16 s |
+| One key | 15 | 15 | all at once | under 0.1 s |
+
+The capacity is what 48 callers get, or four at the key. Larger entries serve more.
+
+**What it costs.** A pool with more callers than can be served in three quarters of their time-out has its excess refused only then.
+Shutting the door on it was tried. Its 2,000 callers then made 4,500 calls a second, their gateway took 1.5 of four shared cores, and 11 to 49% of the other firms' payments at a key failed.
+
+## A share for each firm
+
+Equal turns do not help a lock. It passes on once in about three rounds, and a flood makes rounds ten times as long. But long rounds are also what serves the most calls, so no client should keep them short all the time.
+
+So each server [limits the rate of every firm's new calls](../internal/server/pacing/pacing.go), only while a light firm waits for locks and the server's own entries are late. It needs no new frame.
+A step shows that its client has met locks by naming an unusual decider, and that it starves by its seniority. The first holds entries to twice their quickest and 32 ms more, and the second to 8 ms more.
+
+| Tried | What happened |
+|---|---|
+| Holding calls in the scheduler | Rejected on paper. A firm has 16 places for frames, so the steps that release its locks would wait behind them |
+| Any lock wait starts the strict limit | The others failed nothing. But one wait would cut a busy, healthy firm to an eighth |
+| No least amount under way, and steps that wait for locks are held too | An account at its floor had payments refused, since its own payer counted as a flood |
+| Only seniority starts it | It began 2 to 4.5 s after the flood. By then the others' own door had shut, and 11 to 16% failed |
+| The peak fades during pacing | The least limit followed the limit down, to 4% |
+| **Both signs** | With four servers, none of the others' payments failed, and their median was 0.17 s |
+
+**What it costs.** The flooder made 42 to 233 payments a second in those runs, where it might have made about twice the larger figure. Some of its own payments then end with an unknown outcome.
+A rogue client can avoid the limit for its transactions by feigning waits, and is then where it was before. Servers cannot give back processor time that a flooding gateway takes on their own machine.
