@@ -103,8 +103,12 @@ func (a *txnAttempt) planTurns(now time.Duration) {
 		return
 	}
 	contended, areTooMany := a.contendedParts(now)
+	// Other clients have other busiest keys. So one that knows where it will wait keeps to the order that they share.
+	isInOrder := func(p *participant) bool {
+		return len(a.parts) <= narrowShards && len(contended) > 1 && slices.Contains(contended, p)
+	}
 	switch busiest := a.busiestPart(); {
-	case busiest != nil && !areTooMany: // or else it would wait in one long queue, and then in all the others
+	case busiest != nil && !areTooMany && !isInOrder(busiest): // or else it would wait in one long queue, and then in all the others
 		a.turns = []*participant{busiest}
 	case a.isStuck(now):
 		a.turns = []*participant{a.partOn(a.blockedAt.id)}
@@ -153,7 +157,7 @@ func (t *coordinator) busiestKey(least int) (busiest []byte) {
 // isStuck reports whether an attempt goes first to where the last was blocked, so that it holds nothing in that long queue.
 // It is old enough by then to have the holders of its other keys give way. Plain payments keep to the common order, as they would deadlock with each other.
 func (a *txnAttempt) isStuck(now time.Duration) bool {
-	return a.blockedAt != nil && now-a.startedAt > stuckAfter && len(a.body.Actions) > plainActions
+	return a.blockedAt != nil && now-max(a.startedAt, a.passedAt) > stuckAfter && len(a.body.Actions) > plainActions
 }
 
 // contendedParts returns those with contended keys, in ascending order, unless the keys are too many.

@@ -4,8 +4,8 @@
 // so a burst, a stall's pile and a pool of callers that each wait for their answer are all served.
 //
 // A flood would keep the queue that long, and leave it behind when it ended. So a queue that keeps growing while it is served
-// is from then on kept short. Callers that are refused and call again look just like a flood. So the door opens now and then, to see
-// whether the queue still grows (journal/doors-and-shares.md).
+// is from then on kept short. That is the wrong thing for a pool, whose callers would only call again, and cost more than if they waited.
+// So the door opens if its refusals multiply the demand. It also opens now and then, to see whether the queue still grows (journal/doors-and-shares.md).
 package door
 
 import (
@@ -23,6 +23,8 @@ const (
 	shortWait, fewWaiting = 250 * time.Millisecond, 2
 	// A flood is over once nobody has been refused for calmAfter. The door opens after firstClosed in any case, and then after twice as long each time.
 	calmAfter, firstClosed = 2 * time.Second, 30 * time.Second
+	// Refusals have multiplied the demand if it is repeatedTimes what it was without them, and fewRepeats more in a sample.
+	repeatedTimes, fewRepeats = 3, 16
 	// The pace is that of about the last paceOver, or paceTurns if those take longer. It is unknown until the queue has moved for as much.
 	paceOver, paceTurns = time.Second, 6
 	// A queue that has not moved for stoppedAfter, and for stoppedTurns at its pace, waits for an outage to end.
@@ -38,10 +40,11 @@ type Door struct {
 	movedAt         time.Duration // when one last left the queue, or the first joined it
 	usedAt          time.Duration // when one last found others waiting
 
-	sampleAt time.Duration
-	past     [3]Load // at the last samples, the newest first. Transactions end in waves, so one is too few
-	wasFull  bool    // since then
-	growth   int     // the samples that have shown it, less those that have not
+	sampleAt            time.Duration
+	past                [3]Load // at the last samples, the newest first. Transactions end in waves, so one is too few
+	came, cameUnrefused int     // since the last sample, and between the last two with no refusal
+	wasFull, hasRefused bool    // since then
+	growth              int     // the samples that have shown it, less those that have not
 
 	closedFor              time.Duration
 	closedUntil, refusedAt time.Duration
@@ -61,12 +64,13 @@ func (d *Door) Admits(l Load, timeout, now time.Duration) bool {
 		d.movedAt = now
 	}
 	d.sample(l, now)
+	d.came++
 	if d.isClosed(now) && l.Waiting >= fewWaiting && d.waitFor(l) > shortWait {
-		d.refusedAt = now
+		d.refusedAt, d.hasRefused = now, true
 		return false
 	}
 	isFull := d.growth >= floodSamples/2 && !d.hasStopped(now) && d.waitFor(l) > window.MayWait(timeout, d.pace())
-	d.wasFull = d.wasFull || isFull
+	d.wasFull, d.hasRefused = d.wasFull || isFull, d.hasRefused || isFull
 	return !isFull
 }
 
@@ -106,6 +110,8 @@ func (d *Door) sample(l Load, now time.Duration) {
 	more, newCallers := l.Waiting-d.past[2].Waiting, l.All-d.past[0].All
 	hasGrown := more >= 2+l.Waiting/16 && 2*len(d.past)*newCallers >= more
 	switch {
+	case d.hasRefused && d.came > repeatedTimes*d.cameUnrefused+fewRepeats:
+		d.growth, d.closedUntil = 0, 0
 	case d.hasStopped(now) || now-d.sampleAt > calmAfter:
 		d.growth = 0
 	case hasGrown || d.wasFull:
@@ -113,7 +119,11 @@ func (d *Door) sample(l Load, now time.Duration) {
 	default:
 		d.growth = max(d.growth-1, 0)
 	}
-	d.past, d.wasFull, d.sampleAt = [...]Load{l, d.past[0], d.past[1]}, false, now+sampleEvery
+	if !d.hasRefused {
+		d.cameUnrefused = d.came
+	}
+	d.past, d.sampleAt = [...]Load{l, d.past[0], d.past[1]}, now+sampleEvery
+	d.came, d.wasFull, d.hasRefused = 0, false, false
 	if d.growth == floodSamples && d.waitFor(l) > longWait && !d.isClosed(now) {
 		d.closedFor = cmp.Or(2*d.closedFor, firstClosed)
 		d.closedUntil, d.refusedAt = now+d.closedFor, now

@@ -77,13 +77,24 @@ func TestWhatAStallPilesUpIsNotRefused(t *testing.T) {
 	}
 }
 
-// Callers that are refused and call again keep the door shut, as a flood would.
 func TestAPoolThatFollowsAFloodIsServedAgain(t *testing.T) {
 	q := &queue{}
 	q.run(5*time.Second, 0, 3*step)
-	q.run(30*time.Second, 32, 0)
+	q.run(4*time.Second, 32, 0)
 	q.refused = 0
 	if q.run(time.Minute, 32, 0); q.refused > 0 {
+		t.Error(q.refused, "are refused")
+	}
+}
+
+func TestAPoolThatGrowsLikeAFloodIsSoonServedAgain(t *testing.T) {
+	q := &queue{}
+	for callers := range 60 {
+		q.run(5*step, callers, 0)
+	}
+	q.run(time.Second, 60, 0)
+	q.refused = 0
+	if q.run(time.Minute, 60, 0); q.refused > 0 {
 		t.Error(q.refused, "are refused")
 	}
 }
