@@ -318,6 +318,9 @@ func (s *standing) view(lineup policy.Lineup, now time.Duration) *policy.View {
 		if p.is(closing.Lost) {
 			v.Closers &^= policy.Only(a)
 		}
+		if s.m.isDraining(p.id) {
+			v.Draining |= policy.Only(a)
+		}
 	}
 	s.addFailures(v, policy.Only(len(s.places))-1, now)
 	if r := s.recovery(); r != nil && r.Survivor == s.m.srv.Self.Server {

@@ -70,6 +70,7 @@ type View struct {
 	// Recovering says that the firms have named the one closer as the survivor, who closes alone and leads.
 	Recovering bool
 	Full       Set                          // full members, and other servers that have caught up
+	Draining   Set                          // servers that the firms want gone
 	Failing    [MaxPlaces]Set               // pairs in which one has complained of the other within [FailingFor]
 	Marks      [MaxPlaces][MaxPlaces]uint64 // the epoch of a pair's last complaint, while either keeps its mark; otherwise 0
 }
@@ -91,6 +92,9 @@ func (v *View) Broken() bool {
 
 // Decide is the policy. A broken shard takes the line-up whose newest mark is oldest, among those the one nearest home, and then the one in most sites.
 // A shard that works only moves nearer home, and only to pairs that have no mark.
+//
+// Attack: a home server marks all its pairs, so that a draining server can never leave. Defence: no mark bars the move that unseats one.
+// If the pair does fail, a stand-in follows, since a draining server is no candidate.
 func Decide(v *View) (next Lineup, choice Choice) {
 	broken := v.Broken()
 	if broken {
@@ -101,7 +105,8 @@ func Decide(v *View) (next Lineup, choice Choice) {
 	var best rank
 	for l := range v.lineups() {
 		mark, failing := v.judge(l, broken)
-		isWorthIt := broken || mark == 0 && l.IsNearerHome(v.Now) && l.Seats&^v.Now.Seats&^v.Full == 0
+		isAllowed := mark == 0 || v.Now.Seats&^l.Seats&v.Draining != 0
+		isWorthIt := broken || isAllowed && l.IsNearerHome(v.Now) && l.Seats&^v.Now.Seats&^v.Full == 0
 		r := rank{mark, l.away(), v.crowding(l), (l.Seats &^ v.Now.Seats).Len()}
 		if !failing && isWorthIt && (choice != Change || r.isBefore(best)) {
 			next, choice, best = l, Change, r
