@@ -153,9 +153,8 @@ func TestATrueRecordFromAFalseLedgerIsProven(t *testing.T) {
 }
 
 // A1203. The transaction is aborted, so it leaves no version that would give the answer away.
-// A client hands in a doubted answer after two seconds, so the ledger must be kept for longer than that.
 func TestAnAnswerDespiteAPendingTransactionIsProven(t *testing.T) {
-	playPaymentsKeptFor(t, 10*second, func(s *scene) {
+	playPayments(t, func(s *scene) {
 		s.Wait(second)
 		s.onAccount(get(debtor), 2)
 		s.Order(rogue.AnswerDespiteLock)

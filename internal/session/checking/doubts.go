@@ -35,15 +35,16 @@ type doubt struct {
 func (q *Queue) Doubt(v Vouch, judges []charter.ID) {
 	d, k, now := &doubt{Vouch: v, judges: judges}, &q.doubts, q.client.Now()
 	if len(judges) > 0 && k.asked+len(k.young) < mostDoubts {
-		k.wait(d, now)
+		q.wait(d, now)
 	} else {
 		q.line(v.signer(), suspect, d, now)
 	}
 }
 
-func (k *doubts) wait(d *doubt, now time.Duration) {
-	d.dueAt = now + doubtAfter
-	k.young = append(k.young, d)
+// wait is shorter under a short `retention`, or the ledger that would prove a lie could be gone by the time that it is handed in.
+func (q *Queue) wait(d *doubt, now time.Duration) {
+	d.dueAt = now + min(doubtAfter, q.checker.Charter().Limits().Retention/8)
+	q.doubts.young = append(q.doubts.young, d)
 }
 
 func (d *doubt) take(judge charter.ID, finding frame.Finding) {
@@ -77,7 +78,7 @@ func (q *Queue) advance(d *doubt, now time.Duration) {
 		q.line(d.signer(), contradicted, d, now)
 	case len(d.behind) > 0 && !d.hasWaited:
 		d.judges, d.behind, d.hasWaited = d.behind, nil, true
-		k.wait(d, now)
+		q.wait(d, now)
 	default:
 		q.line(d.signer(), suspect, d, now)
 	}
