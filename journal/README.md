@@ -47,6 +47,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [council.md](council.md): why the council runs one short CometBFT chain for each term, and the traps of that library.
 - [who-is-replaced.md](who-is-replaced.md): the policy, and what goes wrong without each of its rules.
 - [waits-for-a-peer.md](waits-for-a-peer.md): every timer that a peer can reset, and how two members get out of a deadlock.
+- [one-rogue-firm.md](one-rogue-firm.md): a verdict on each lead and limit that concerns proofs or the council.
 - [a-random-rogue.md](a-random-rogue.md): the simulator's rogue that draws its habits, and which stalls it finds.
 - [reference-sessions.md](reference-sessions.md): sessions that are never forgotten, and who can test a guess through an idempotency key.
 - [driving-the-third-design.md](driving-the-third-design.md): pings that pass every queue, a server started twice, and what batching gains and costs.

@@ -14,6 +14,7 @@ This list was made by reading packages `member` and `policy`. The waits of a res
 | The wait | What reset it | Now |
 |---|---|---|
 | Every wait that ends in a complaint | Any member's ping after a silence or a closed connection, or as a new process | **Changed.** Only its first return in that wait |
+| Every wait | This server's own pause, which a costly frame can cause | **Changed.** [At most 20 times](bugs/bug-pauses-restart-every-wait.md) |
 | For a consent | A report by another process than the consent's | **Changed.** Never |
 | For a successor that has its consents | A consent by a newer process | **Changed.** Two restarts in four time-outs are a ground |
 | For the results of a member that says it is full | Any report, even an old one again | **Changed.** From the first that said so |

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
 )
 
@@ -25,9 +26,4 @@ func (c checksClient) Witnesses(id charter.Shard) []charter.ID {
 	return slices.Compact(all)
 }
 
-func (c checksClient) Era(id charter.Shard) int {
-	if e := c.s.shards[id].epoch(); e != nil {
-		return e.Era
-	}
-	return -1
-}
+func (c checksClient) Epoch(id charter.Shard) *epoch.Certified { return c.s.shards[id].epoch() }

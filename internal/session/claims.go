@@ -206,6 +206,9 @@ func (r *round) conclude(p *part, now time.Duration) {
 	}
 	p.isClosed, r.closedAt = true, now
 	delete(r.byShard, p.Shard)
+	if r.lacksThird == nil && p.third() == nil {
+		r.s.checks.Believed(p.agreed)
+	}
 }
 
 func (s *Session) isDoubted(id charter.ID, now time.Duration) bool {
@@ -249,6 +252,9 @@ func (s *Session) doubtSilent(p *part, now time.Duration) {
 // takeClaims takes what decoding has checked. What is left is that each claim is what was asked for, by a member of a certified epoch.
 func (s *Session) takeClaims(from *peer, f *frame.Claims, now time.Duration) {
 	r := s.rounds[f.ID]
+	if r == nil && !f.Detour.IsTaken() {
+		s.checks.Claimed(from.id, f)
+	}
 	if r == nil || !f.Query.Equal(&r.Query) {
 		return
 	}

@@ -314,7 +314,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-false-listing-behind-a-cut.md](bug-false-listing-behind-a-cut.md): a dispute was sent once, and forgotten.
 - [bug-handed-in-answers-pile-up.md](bug-handed-in-answers-pile-up.md): witnesses dropped the challenges that handed-in answers needed.
 - [bug-a3440-two-signings-at-once.md](bug-a3440-two-signings-at-once.md): two runs of `charter sign` at once signed rival amendments.
-- [bug-a3501-two-colluders-false-listing.md](bug-a3501-two-colluders-false-listing.md): nobody shows the third member a listing that the other two have falsified. Open.
+- [bug-a3501-two-colluders-false-listing.md](bug-a3501-two-colluders-false-listing.md): nobody shows the third member a listing that the other two have falsified. Mended for a light reader.
+- [bug-a-doubt-outlasts-its-ledger.md](bug-a-doubt-outlasts-its-ledger.md): under a short `retention`, a doubted answer was handed in too late.
 - [bug-a3502-a-fetched-version-displaces-one-that-was-run.md](bug-a3502-a-fetched-version-displaces-one-that-was-run.md): one more invented state convicted the server that filled from it.
 - [bug-a3503-a-header-that-is-not-written-back.md](bug-a3503-a-header-that-is-not-written-back.md): an invented header made a restarted server differ from a replay.
 
@@ -404,7 +405,9 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-h4200-a-false-alarm-after-a-gap.md](bug-h4200-a-false-alarm-after-a-gap.md): a late direct read made a gateway refuse a healthy shard for good.
 - [bug-t60-a-key-outlives-its-lease.md](bug-t60-a-key-outlives-its-lease.md): after a restore, a key could outlive its lease and hold a lock for ever.
 - [bug-h3790-a-backup-warns-of-sleeping-shards.md](bug-h3790-a-backup-warns-of-sleeping-shards.md): open; the backup of an idle server warns of shards that lack nothing.
-- [bug-h3401-a-slanderer-holds-up-a-drain.md](bug-h3401-a-slanderer-holds-up-a-drain.md): open; a rogue at home keeps a draining server seated.
+- [bug-h3401-a-slanderer-holds-up-a-drain.md](bug-h3401-a-slanderer-holds-up-a-drain.md): a rogue at home kept a draining server seated. Open if the rogue keeps its own seat.
+- [bug-pauses-restart-every-wait.md](bug-pauses-restart-every-wait.md): a peer that kept holding a server up was never complained of.
+- [bug-forced-into-a-block.md](bug-forced-into-a-block.md): the council took a survivor's watermark, and an amendment that stops the time.
 - [bug-h3403-feigned-deafness-has-no-remedy.md](bug-h3403-feigned-deafness-has-no-remedy.md): status advised only mending a sound network.
 - [bug-h3604-a-hold-refuses-a-whole-series.md](bug-h3604-a-hold-refuses-a-whole-series.md): open; overlapping imports can need a new export after a restore.
 - [bug-h3404-a-flood-refuses-payments.md](bug-h3404-a-flood-refuses-payments.md): open; payments fail beside a flood.

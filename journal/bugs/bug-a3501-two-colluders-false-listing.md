@@ -1,6 +1,6 @@
 # A3501: two colluders' false listing goes unproven
 
-> **Current.** Open. One attempt mends it only for a light reader, and was not kept.
+> **Current.** Mended for a reader of up to 20 pages a second that keeps running: see [the end](#the-mend). Otherwise open.
 
 **Found by** a model-run review of the threat model. That listed this rest of [K9](bug-k9-colluders-beside-a-stand-in.md) as a limit, with no reason why it has no fix. It has been shown in the simulator, and not on real processes.
 
@@ -21,7 +21,7 @@ To check all adds half to the servers' work for readers, and was not measured. T
 
 **Left to try.** That sample, bounded in bytes, and asked of whichever third server later has the records. An export keeps its claims, so `audit` could check all of one.
 
-**Test.** `TestTwoColludersFalseListingIsProven` is marked. It also showed that the simulator's oracle panicked where it should have reported an honest server's false claim, which is mended.
+**Test.** `TestTwoColludersFalseListingIsProven` was marked. It also showed that the simulator's oracle panicked where it should have reported an honest server's false claim, which is mended.
 
 ## Looked at again under rules 5
 
@@ -35,3 +35,14 @@ Nothing was built, so these have reasons and no numbers.
 
 All three also fail against colluders who take care. Two members can replace the third in about a second, before they lie or just after, and the stand-in that they choose can judge nothing.
 So a sound mend must keep each claim until some third server has that ledger, and have it judged then. Only an export keeps its claims. Having `audit` check those is still the next thing to try.
+
+## The mend
+
+The objections above are to a mend that is not whole. But with none, colluders could lie in every listing for ever. So the client's queue of checks now keeps both claims of each page that only two members have signed (`checking/pages.go`).
+It asks whichever third server has a seat for the same page, and again while that is a stand-in, for as long as `retention`. So it does not help the colluders to replace the third. Any difference is disputed like any other.
+
+**Cost.** At most 20 asks and 4,000 lines a second for each client, with no rows, and 4 MiB of its memory. That was not measured on real processes. Gets and writes pay nothing.
+
+**What is left.** A reader that is faster keeps an even sample of 1,024 pages, which catches a habit, and one lie only by chance. The pages are not on disk, so a restart loses those that wait.
+
+**Tests.** `TestTwoColludersFalseListingIsProven` and `TestTwoColludersFalseListingBesideAStandInIsProvenOnceTheThirdIsBack` pass at 20 seeds of 20. `TestTwoColludersFalseListingIsProvenThoughItsReaderRestarts` is marked.

@@ -41,7 +41,11 @@ func listAmongDeletedKeys(t *testing.T, isFresh bool) {
 		rounds := map[any]bool{}
 		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
 			if ask, ok := f.(*frame.ClaimsAsk); ok {
-				if rounds[ask.ID] = true; len(rounds) > 2 {
+				// Each round asks some member for rows. A check of an earlier page does not, and is no round.
+				if slices.ContainsFunc(ask.Parts, func(p frame.Part) bool { return p.Detail != reference.NoRows }) {
+					rounds[ask.ID] = true
+				}
+				if len(rounds) > 2 {
 					return nil
 				}
 				at, brief := 0, *ask

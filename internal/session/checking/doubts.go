@@ -41,9 +41,13 @@ func (q *Queue) Doubt(v Vouch, judges []charter.ID) {
 	}
 }
 
-// wait is shorter under a short `retention`, or the ledger that would prove a lie could be gone by the time that it is handed in.
+// firstWait is shorter under a short `retention`, or the ledger that would prove a lie could be gone by the time that it is handed in.
+func (q *Queue) firstWait() time.Duration {
+	return min(doubtAfter, q.checker.Charter().Limits().Retention/8)
+}
+
 func (q *Queue) wait(d *doubt, now time.Duration) {
-	d.dueAt = now + min(doubtAfter, q.checker.Charter().Limits().Retention/8)
+	d.dueAt = now + q.firstWait()
 	q.doubts.young = append(q.doubts.young, d)
 }
 

@@ -15,6 +15,8 @@ const (
 	// A server is asked about results from beside a stand-in at most once in confirmRound.
 	// While none has run them, a shard asks about one each confirmAgain.
 	confirmRound, confirmAgain = 500 * time.Millisecond, 4 * time.Second
+	// A third member is asked for one page in each pageEvery, and lineEvery later for each of its lines.
+	pageEvery, lineEvery = 50 * time.Millisecond, 250 * time.Microsecond
 )
 
 // The timers of hand-ins.
@@ -40,6 +42,8 @@ const (
 	waitingStrays = 1024
 	// A lane keeps keptStrays. The answers to the reads that were under way have room up to mostAnswers, there and in a backlog.
 	keptStrays, mostAnswers = 1024, 4096
+	// It keeps keptPages, or keptPageBytes of them, and beyond that an even sample.
+	keptPages, keptPageBytes = 1024, 4 << 20
 	// A claim may be large, and one proof is enough.
 	keptDisputes = 16
 	// In a round, a lane repeats earlyRepeats of the hand-ins that are merely late.

@@ -2,7 +2,8 @@
 //
 // There are two ways to have one checked. A question is cheap: it carries no signature, and the server only looks in its own copy
 // (questions.go). Answers that nothing has confirmed go that way first (doubts.go), and so do results from beside a stand-in
-// (unconfirmed.go). A hand-in is dear: it carries the signature, and the server may replay its ledger or challenge the signer.
+// (unconfirmed.go). Pages that only two members have claimed are asked of the third (pages.go).
+// A hand-in is dear: it carries the signature, and the server may replay its ledger or challenge the signer.
 // Contradictions go that way at once, and so does whatever a question has not borne out (handins.go).
 // A hand-in is kept, on disk too (shelf.go), until a server of another firm than the signer's has judged it, or the signer is exposed.
 //
@@ -29,8 +30,8 @@ type Client interface {
 	Send(to charter.ID, f frame.Frame)
 	// Witnesses returns a shard's members and its home, in a slice that the caller may change.
 	Witnesses(charter.Shard) []charter.ID
-	// Era returns a shard's, or -1 if that is not known.
-	Era(charter.Shard) int
+	// Epoch returns a shard's, or nil if that is not known.
+	Epoch(charter.Shard) *epoch.Certified
 	// HeardAt returns when the last frame has come from a server.
 	HeardAt(charter.ID) time.Duration
 	IsExposed(charter.ID) bool
@@ -59,6 +60,7 @@ type Queue struct {
 	questions   []*question // oldest first
 	doubts      doubts
 	unconfirmed unconfirmed
+	pages       pages
 	handIns     handIns
 }
 
@@ -91,6 +93,7 @@ func (q *Queue) Tick() {
 		q.askDoubts(now)
 	}
 	q.tickUnconfirmed(now)
+	q.tickPages(now)
 	q.tickHandIns(now)
 }
 
@@ -125,6 +128,14 @@ func (q *Queue) server(id charter.ID) *server {
 
 // hasClosedSince reports whether a server's connection has broken since some time.
 func (s *server) hasClosedSince(at time.Duration) bool { return s.closedAt != 0 && s.closedAt >= at }
+
+// era returns a shard's, or -1 if that is not known.
+func (q *Queue) era(s charter.Shard) int {
+	if e := q.client.Epoch(s); e != nil {
+		return e.Era
+	}
+	return -1
+}
 
 func (q *Queue) firmOf(id charter.ID) charter.Firm { return q.checker.Charter().Member(id).Firm }
 

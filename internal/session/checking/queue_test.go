@@ -47,11 +47,11 @@ func (c *client) restart() {
 	c.Queue = checking.Open(c, c.shard.Checker, c.shard.Checker.Charter().Clients()[0], c.shelf)
 }
 
-func (c *client) Now() time.Duration           { return c.now }
-func (c *client) Wall() time.Time              { return reference.Time(c.now).Wall() }
-func (c *client) Random() uint64               { c.drawn++; return c.drawn }
-func (*client) Era(charter.Shard) int          { return 0 }
-func (c *client) IsExposed(id charter.ID) bool { return slices.Contains(c.exposed, id) }
+func (c *client) Now() time.Duration                   { return c.now }
+func (c *client) Wall() time.Time                      { return reference.Time(c.now).Wall() }
+func (c *client) Random() uint64                       { c.drawn++; return c.drawn }
+func (c *client) Epoch(charter.Shard) *epoch.Certified { return c.shard.Epoch }
+func (c *client) IsExposed(id charter.ID) bool         { return slices.Contains(c.exposed, id) }
 
 func (c *client) Witnesses(charter.Shard) []charter.ID {
 	return []charter.ID{c.teller, c.first, c.second}

@@ -56,7 +56,7 @@ func (q *Queue) Unconfirmed(shard charter.Shard, vouches func() *epoch.Vouches, 
 			return
 		}
 	}
-	r, signed := &result{era: q.client.Era(shard), keptAt: now}, new(frame.Sightings)
+	r, signed := &result{era: q.era(shard), keptAt: now}, new(frame.Sightings)
 	for _, v := range vouches() {
 		if v.HasRun() {
 			signed.Statements = append(signed.Statements, frame.Sighting{Said: &v.Vouch, By: v.By, Read: read})
@@ -99,7 +99,7 @@ func (q *Queue) judgesOf(r *result) []charter.ID {
 }
 
 func (q *Queue) dropConfirmed(shard charter.Shard, a *shardResults, now time.Duration) {
-	k, before, retention, era := &q.unconfirmed, len(a.results), q.checker.Charter().Limits().Retention, q.client.Era(shard)
+	k, before, retention, era := &q.unconfirmed, len(a.results), q.checker.Charter().Limits().Retention, q.era(shard)
 	a.results = slices.DeleteFunc(a.results, func(r *result) bool {
 		isProven := q.client.IsExposed(r.spared[0]) && q.client.IsExposed(r.spared[1])
 		isBeyondProof := now-r.keptAt > retention || r.era != era || len(r.spared) > 2 && len(q.judgesOf(r)) == 0
