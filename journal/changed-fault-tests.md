@@ -82,6 +82,21 @@ Five model-run readers, none of whom wrote the changes, read the existing tests 
 
 **The plant `two-stories`** had to be noticed by one of the random rogue's 2,000 seeds that end in 3. One did at 103c1a49, and none at 5e1ba075. The rogue still finds it, but rarely: of the seeds from 0, at 415, 865, 1706 and 1978, which all keep their promises without the plant. So any shift of the random stream could fail CI after 13 minutes. The plant is now aimed at `TestTwoMembersCloseThoughEachIsToldToLeaveItToTheOther`, which notices it at 19 seeds of 20, and must at the one that CI plays. That guards the mend more surely, but **it demands less of the random rogue:** nothing in CI now shows that it can find this bug. Its habits should tell two stories more often, and then the search can come back.
 
+**The search is back.** The random rogue has [a habit for that](a-random-rogue.md#making-it-find-more), and the plant `two-stories` must again be noticed by a seed that ends in 3. The scenario stays, as `two-stories-scripted`.
+A seed that breaks a promise with a plant and also without it used to be passed over in silence. That now fails the test.
+
+**Three rules of closing were taken out, to see whether any test notices.** A waiver without the leader's vouch, and a signature that is matched whatever its base, were each caught. The check of an inherited watermark in `fitsEpoch` was not caught by the tests of watermarks and closings,
+so `TestNoCloserHasAnInheritedWatermarkWaived` is new. All three are now plants.
+
+**These changed with the mends of proofs.**
+
+| Test | The change | Why it is as strict |
+|---|---|---|
+| `TestAnAnswerDespiteAPendingTransactionIsProven` | Its `retention` is a second again | It is stricter |
+| `TestTwoColludersFalseListingIsProven` | It is no longer marked. The two lie only about revisions since the tampering began | They used to lie in every claim, which now includes the reader's checks of earlier pages. Fewer lies are harder to prove |
+| The two tests of `listAmongDeletedKeys` | Only an ask for rows counts towards the two rounds that a try gets | Every round has one. The reader's checks have none, and were taken for rounds |
+| `TestEachLieThatIsHandedInIsProven` | It plays a case again, at most three times, if the proof rests on a successor that the server has truly signed | Each try must still end in a proof, and the last in one of the right type. After a forced change of epoch, `another ledger` gave a `LateVouch` in two runs of four. The failure that was reported has no log, so this is only its likely cause |
+
 `rehearse upgrade` still starts from 63a61d31, so no test in CI runs this program beside ead48d02. That was rehearsed three times by hand under payments, once with kills, and with firms going back. Nothing was lost, torn or paid twice.
 
 **The model of a key** in the oracle has learnt salvage's new condition, `Untouched`. A put with it may succeed only if the key is absent, and may always conflict. No other condition changed.

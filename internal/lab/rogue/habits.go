@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -85,6 +86,34 @@ func alterReports(g gambler) conduct {
 	}, tick: g.every(g.period(), g.reportAgain)}
 }
 
+// divideMembers does no work, and tells each of the other members that it cannot work with that one, or else with the other.
+// Each report has a later seal than the last, so that one which a member passes on is soon out of date.
+func divideMembers(g gambler) conduct {
+	const stopped = closing.Stopped | closing.Alone
+	blamesHearer, flags := g.IntN(4) > 0, oneOf(g, 0, stopped, stopped, stopped)
+	complain := func(r *closing.Report, id charter.ID) { r.Complains = []charter.ID{id} }
+	blame := oneOf(g, complain, complain, complain, func(r *closing.Report, id charter.ID) { r.Marks = []closing.Mark{{Server: id, Epoch: 1 << 60}} })
+	return conduct{say: func(to charter.ID, s epoch.Statement) epoch.Statement {
+		r, isReport := s.(*closing.Report)
+		switch {
+		case is[*epoch.Vouch](s):
+			return nil
+		case !isReport || g.seats[r.Shard].epoch == nil:
+			return s
+		}
+		story := &closing.Report{Shard: r.Shard, Epoch: r.Epoch, Flags: closing.Full | flags}
+		for _, id := range g.peers(g.seats[r.Shard].epoch) {
+			if (id == to) == blamesHearer {
+				blame(story, id)
+			}
+		}
+		g.inventions += 2 // so that no two seals seem to be neighbours
+		consent := &closing.Consent{Shard: r.Shard, Number: r.Epoch + 1}
+		g.tell(to, &frame.Statements{Parcel: g.sealAs(g.self.Incarnation, 1<<40+uint64(g.inventions), story, consent)})
+		return nil
+	}, lead: func(offer) bool { return true }, tick: g.every(20*time.Millisecond, g.reportAgain)}.then(closeNoEpoch(g))
+}
+
 // speakAsGhosts keeps repeating its last report and consent to each peer, one or both as invented processes.
 func speakAsGhosts(g gambler) conduct {
 	type words struct {
@@ -137,9 +166,30 @@ func alterPromises(g gambler) conduct {
 }
 
 // giveWatermarks gives some peers watermarks that nobody has asked for, and that it does not keep.
-func giveWatermarks(g gambler) conduct {
-	isVictim := g.victims()
-	return conduct{tick: g.every(g.period(), func() {
+func giveWatermarks(g gambler) conduct { return g.giveWatermarksTo(g.victims(), g.period()) }
+
+// settleAboveWrites gives one peer watermarks in place of its entries, and leaves the closing to them.
+func settleAboveWrites(g gambler) conduct {
+	var victim charter.ID
+	if held := g.held(); len(held) > 0 {
+		victim = oneOf(g, g.peers(held[0].epoch)...)
+	}
+	isVictim := func(id charter.ID) bool { return id == victim }
+	return g.withholdEntriesFrom(isVictim).then(g.giveWatermarksTo(isVictim, g.period()/8)).then(closeNoEpoch(g))
+}
+
+// closeNoEpoch leaves the others to close with each other.
+func closeNoEpoch(g gambler) conduct {
+	return conduct{say: withhold[*epoch.Successor](g.Rogue), send: func(_ transport.Peer, f frame.Frame) frame.Frame {
+		if is[*frame.Propose](f) {
+			return nil
+		}
+		return f
+	}}
+}
+
+func (g gambler) giveWatermarksTo(isVictim func(charter.ID) bool, period time.Duration) conduct {
+	return conduct{tick: g.every(period, func() {
 		for _, s := range g.held() {
 			var crew []byte
 			for _, other := range g.held() {
@@ -156,8 +206,9 @@ func giveWatermarks(g gambler) conduct {
 	})}
 }
 
-func withholdEntries(g gambler) conduct {
-	isVictim := g.victims()
+func withholdEntries(g gambler) conduct { return g.withholdEntriesFrom(g.victims()) }
+
+func (g gambler) withholdEntriesFrom(isVictim func(charter.ID) bool) conduct {
 	return conduct{lead: func(o offer) bool {
 		for i, id := range o.followers {
 			if !isVictim(id) {

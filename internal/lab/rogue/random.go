@@ -37,7 +37,11 @@ type habit struct {
 var obstacles = []habit{
 	{"withholds statements", withholdStatements}, {"withholds entries", withholdEntries}, {"ignores frames", ignoreFrames},
 	{"withholds all", func(g gambler) conduct { return withholdEntries(g).then(conduct{say: withhold[*epoch.Vouch](g.Rogue)}) }},
+	{"divides members", divideMembers}, {"divides members", divideMembers}, {"settles above writes", settleAboveWrites},
 }
+
+// Those would meet nobody while it has no seat. It can only be asked to take one.
+var candidatesObstacles = []habit{{"withholds statements", withholdStatements}, {"speaks as ghosts", speakAsGhosts}, {"speaks as ghosts", speakAsGhosts}}
 
 // No proof comes of these, so only the policy can end them.
 var quietHabits = []habit{
@@ -54,12 +58,18 @@ var boldHabits = []habit{{"splits entries", splitEntries}, {"splits entries", sp
 
 func (r *Rogue) atRandom(chief []habit) conduct {
 	g := gambler{r, rand.New(rand.NewChaCha8(r.randomHash()))}
+	if len(r.held()) == 0 {
+		chief = candidatesObstacles
+	}
 	var habits []habit
-	for range 1 + g.IntN(4) {
+	for range g.IntN(4) {
 		habits = append(habits, oneOf(g, quietHabits...))
 	}
 	for range 1 + g.IntN(2) {
 		habits = append(habits, oneOf(g, chief...))
+	}
+	if g.IntN(2) == 0 {
+		habits = append(habits, habit{"closes no epoch", closeNoEpoch})
 	}
 	g.Shuffle(len(habits), func(i, j int) { habits[i], habits[j] = habits[j], habits[i] })
 	var all conduct

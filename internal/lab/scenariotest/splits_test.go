@@ -153,3 +153,32 @@ func TestNoRogueCloserHasAWatermarkWaived(t *testing.T) {
 		}
 	}
 }
+
+// The leader and a follower collude, so the last member's own watermark is waived. One that the epoch has inherited still binds,
+// since readers have relied on that under other members.
+func TestNoCloserHasAnInheritedWatermarkWaived(t *testing.T) {
+	for name, isInherited := range map[string]bool{"inherited": true, "its own": false} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Setting{Shards: 2, Rogue: c}, func(s *scene) {
+				s.isBeyondPromise = true
+				s.fallAsleep()
+				s.expectListing(0, "k=old")
+				if isInherited {
+					s.Kill(b)
+					s.await("b is replaced", 5*second, func() bool { return !s.isSeated(b) })
+					s.Start(b)
+					s.awaitHome()
+				}
+				f := s.forger()
+				f.process = s.Epoch().Seats[0]
+				s.put(alice, referencetest.Key(s.Charter(), 0, "other"), "new")
+				clear(f.signed)
+				f.claim(f.extend(f.vouched[b], 5, make(reference.Value, reference.SaltSize+1)), true)
+				s.Kill(a)
+				if s.Wait(6 * second); f.signed[b] == isInherited {
+					s.Errorf("that the follower has signed a base with that write is %t", f.signed[b])
+				}
+			})
+		})
+	}
+}

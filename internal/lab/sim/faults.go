@@ -16,6 +16,7 @@ type storm struct {
 	rogue             charter.ID // or 0
 	habits            []rogue.Behaviour
 	discardedAt       time.Duration // when an operator last had to help
+	rogueWaits        bool          // it has no habits until the storm is over, so that it then has its place and no marks
 	rogueIsLost       bool          // it has done what it cannot come back from
 	rogueHasFalseTime bool          // it has fed itself one, which it keeps until it restarts
 	hurt              []*machine    // whose disks are lost, old or doubled, since every shard last had three full members
@@ -68,7 +69,7 @@ func (w *world) beginStorm() {
 	often(w.theme.disaster, fault{"threats of disaster", (*world).destroy})
 	often(w.theme.rogue, fault{"orders to the rogue", (*world).orderRogue})
 	often(w.theme.rogue && (w.theme.disks || w.oneIn(3)), fault{"conspiracies", (*world).conspire})
-	if w.RandomRogue && w.oneIn(3) { // from the founding on
+	if w.storm.rogueWaits = w.RandomRogue && w.oneIn(2); w.RandomRogue && !w.storm.rogueWaits && !w.oneIn(3) { // from the founding on
 		w.after(0, func() { w.drawHabits(false) })
 	}
 	w.until(500*time.Millisecond, w.tendDisks)

@@ -173,12 +173,15 @@ func expectNoticed(t *testing.T, program string, p plant) {
 		t.Fatal(err)
 	}
 	for lines := bufio.NewScanner(out); lines.Scan(); {
-		// The seed must keep its promises without the plant, or it shows nothing.
 		var seed uint64
-		if _, err := fmt.Sscanf(lines.Text(), "seed %d BROKE", &seed); err == nil && sim.Run(seed, sim.Options{Payments: p.isPayments, Deals: p.isDeals, RandomRogue: p.isRandom}).Broken == nil {
-			t.Logf("%.200s", lines.Text())
-			return
+		if _, err := fmt.Sscanf(lines.Text(), "seed %d BROKE", &seed); err != nil {
+			continue
 		}
+		t.Logf("%.200s", lines.Text())
+		if broken := sim.Run(seed, sim.Options{Payments: p.isPayments, Deals: p.isDeals, RandomRogue: p.isRandom}).Broken; broken != nil {
+			t.Errorf("seed %d breaks a promise without the plant too: %v", seed, broken)
+		}
+		return
 	}
 	t.Error("no seed noticed")
 }

@@ -56,6 +56,8 @@ func (p plant) in(pkg string) plant {
 // noRefill keeps salvage from mending a copy that a plant has spoilt.
 var noRefill = never(salvage, "return «!awaitsOperator» && (m.state == Frozen")
 
+var neverDeadlocked = never("internal/server/member/deadlock.go", "«s.changing.isRunning»")
+
 // Each plant takes out one rule, from every place that enforces it. Most have the names that package model gives them.
 var plants = []plant{
 	// The ordered path.
@@ -131,13 +133,19 @@ var plants = []plant{
 	aimed("below-watermark", "TestNoWriteIsSmuggledBelowAWatermark/(as_an_entry|at_a_closing)", never("internal/server/member/ledger.go", "«e.Time < m.watermark()»")),
 	aimed("sync-watermark", "TestNoWriteIsSmuggledBelowAWatermark/to_members_that_have_restarted", before("internal/server/watermarks.go", "if t == 0 {", "return")),
 	aimed("inherit-watermark", "TestNoWriteIsSmuggledBelowAWatermark", before(closer, "next := epoch.Epoch{", "watermark = 0")),
+	aimed("on-roll", "TestAMemberRestsOnAWatermarkOnlyIfItsLedgerNamesIt/with_none", always("internal/server/member/claims.go", "«m.isOnRoll()»")),
+	aimed("true-roll", "TestAFollowerTakesNoRollButItsEpochs", always("internal/server/member/ledger.go", "«!hasFalseRoll»")),
+	aimed("waive-led", "TestNoRogueCloserHasAWatermarkWaived/it_follows", always(closer, "«c.peers[seat].hasShown(entries[len(entries)-1].Point())»")),
+	aimed("waive-inherited", "TestNoCloserHasAnInheritedWatermarkWaived/inherited", never("internal/server/member/ledger.go", "«e.Time < m.epoch.Watermark»")),
+	aimed("same-base", "TestAShardIsFoundedThoughARogueSignsALongerFirstBase", edit{closer, "h.by.Seal.Process == signer && «h.Next == *next»", "(BUG && h.Next.Seats == next.Seats && h.Next.Era == next.Era || ", ")"}),
 
 	// The mends of stalls.
 	stalling("decoy-vouch", 4, always("internal/server/log.go", "«v.Epoch == e.Number»")),
 	stalling("split-watermark", 5, never(closer, "isWaived := «c.areFollowers(seat)»")),
 	stalling("fresh-pings", 6, never(returns, "«p.met.before > since»"), never(returns, "«p.restarted.before != 0»")),
 	stalling("ghost-consents", 3, before("internal/server/member/standing.go", "p.consent = chain.Authenticator{}", "p.asked.since = now")),
-	aimed("two-stories", "TestTwoMembersCloseThoughEachIsToldToLeaveItToTheOther", never("internal/server/member/deadlock.go", "«s.changing.isRunning»")),
+	stalling("two-stories", 3, neverDeadlocked),
+	aimed("two-stories-scripted", "TestTwoMembersCloseThoughEachIsToldToLeaveItToTheOther", neverDeadlocked),
 
 	// Old disks.
 	without("knows-empty", 8, always(member, "case «m.srv.IsHeirOf(e.Seats[seat].Incarnation)»")),

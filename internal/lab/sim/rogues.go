@@ -11,7 +11,9 @@ import (
 // orderRogue most often gives one of a few orders, so that each meets many states of the union.
 func (w *world) orderRogue(*machine, time.Duration) {
 	if w.RandomRogue {
-		w.drawHabits(w.oneIn(20))
+		if !w.storm.rogueWaits {
+			w.drawHabits(w.oneIn(20))
+		}
 		return
 	}
 	b := pick(w, rogue.Behaviours()...)
@@ -53,8 +55,9 @@ func (w *world) tryHabits(sets int, then func()) {
 		if w.now < patience && w.ledgers[0].isAway() && !w.isRogueExposed() {
 			return false
 		}
-		w.drawHabits(sets == 1)
+		w.drawHabits(sets == 1 || w.oneIn(5))
 		mend := w.crashBesideCandidate()
+		w.cutBesideMember()
 		w.after(pick(w, 0, w.upTo(3*time.Second)), func() {
 			w.demandService(w.now, func() {
 				mend()
@@ -77,7 +80,21 @@ func (w *world) crashBesideCandidate() (mend func()) {
 	m := w.machines[pick(w, l.present.Seats[:]...).Server]
 	w.note("crashes beside a rogue candidate", m)
 	m.kill()
+	for _, id := range w.charter.Candidates(l.shard) { // or one that ranks higher would most often be asked
+		if id != w.storm.rogue && !l.present.Seats.Has(id) {
+			w.cut([]*machine{w.machines[id]}, w.servers, time.Second)
+		}
+	}
 	return func() { w.start(m) }
+}
+
+// cutBesideMember at times parts the rogue's fellow members for a second. Their pair then has a mark, so it is not simply the best.
+func (w *world) cutBesideMember() {
+	seats := w.ledgers[0].present.Seats
+	if seat := seats.Of(w.storm.rogue); seat >= 0 && w.oneIn(3) {
+		w.note("cuts beside a rogue member")
+		w.cut([]*machine{w.machines[seats[(seat+1)%3].Server]}, []*machine{w.machines[seats[(seat+2)%3].Server]}, time.Second)
+	}
 }
 
 func (w *world) isRogueExposed() bool {

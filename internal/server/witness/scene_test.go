@@ -29,6 +29,10 @@ type scene struct {
 
 func newScene(t *testing.T, edit ...func(*charter.Draft)) *scene {
 	t.Parallel()
+	return startScene(t, edit...)
+}
+
+func startScene(t *testing.T, edit ...func(*charter.Draft)) *scene {
 	union := labtest.InProcess(t, 4, 4, 2, 1, edit...)
 	return &scene{union, t, union.Client("c1")}
 }

@@ -73,16 +73,32 @@ func TestEachLieThatIsHandedInIsProven(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScene(t)
-			vouches := s.write()
-			s.write()
-			s.send(vouches[c.witness].By.Seal.Server, &frame.Sightings{Statements: c.lie(s, &vouches[c.liar])})
-			proof := must(evidence.Decode(s.Charter.Union(), s.awaitProof(vouches[c.liar].By.Seal.Server)))
+			t.Parallel()
+			var proof evidence.Item
+			for tries := 0; tries == 0 || tries < 4 && restsOnATrueClosing(proof); tries++ {
+				s := startScene(t)
+				vouches := s.write()
+				s.write()
+				s.send(vouches[c.witness].By.Seal.Server, &frame.Sightings{Statements: c.lie(s, &vouches[c.liar])})
+				proof = must(evidence.Decode(s.Charter.Union(), s.awaitProof(vouches[c.liar].By.Seal.Server)))
+			}
 			if reflect.TypeOf(proof) != reflect.TypeOf(c.proof) {
 				t.Errorf("proven by a %T", proof)
 			}
 		})
 	}
+}
+
+// restsOnATrueClosing reports whether a crowded machine has ended the epoch before the lie was told. The forged vouch then
+// contradicts the server's true successor as well, and either proof may come first.
+func restsOnATrueClosing(proof evidence.Item) bool {
+	switch p := proof.(type) {
+	case *evidence.LateVouch:
+		return p.By.Seal.Number < laterSeal
+	case *evidence.ShortBase:
+		return p.By.Seal.Number < laterSeal
+	}
+	return false
 }
 
 func TestALieToAClientIsProvenAfterTheLiarHasWipedItsDisk(t *testing.T) {
