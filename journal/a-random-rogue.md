@@ -30,6 +30,25 @@ The habits were written and weighted by someone who knew these bugs, so the tabl
 - **Most habits are harmless alone.** New incarnations in pings stop nothing unless the rogue also withholds its work. So each set has one habit that is an obstacle.
 - **A plant that took out too much** seemed to show the longer base in 30 seeds of 60. It had also let closers propose with one signature.
 
+## Making it find more
+
+CI demands that it finds five of those stalls, and any change of the product shifts the random streams. So each must show at many seeds. These are the seeds with a breach, of those from 1:
+
+| Without the mend of | At first, of 100 | Now, of 60 |
+|---|--:|--:|
+| two-stories-stop-a-shard | About 0.2 | 2 |
+| fresh-pings-stop-shards | 4 | 2 |
+| split-watermark-stops-shards | 1 | 2 |
+| decoy-vouch-stops-shards | 1 | 1 |
+| ghost-consents-block-a-failover | 0 | 1 |
+
+Habits that were aimed at these stalls found next to nothing at first. The stories showed why:
+
+- **A rogue that withheld its signature still closed the epoch.** It had its peer's signature and its own, and proposed by itself. It now withholds the proposal too, in half of its sets.
+- **Two stories under one seal are one story.** A member passed its report on, and the other took that as the newest. Each now has a seal of its own. The two honest members are also cut apart for a second at times, so that their pair has a mark.
+- **The storm had often exposed it, or cost it the lead.** In half of the seeds it now waits for the storm to end.
+- **As a candidate it was seldom asked,** since another ranked higher. The others are now cut off for a second, and it draws habits that need no seat.
+
 ## What it lacks
 
 It demands that locks end only once the rogue has gone, and does not demand that each false statement is proven or challenged. It orders no errands in advance, and forges no claims or supplies but by garbling. No councillor is a rogue.

@@ -18,6 +18,8 @@ func (s *suite) openings() {
 		s.add("opening-"+name, want, &evidence.Opening{Epoch: *s.Epoch, Entry: *s.Find(o.Point)}, "opening-"+name+"-challenge")
 	}
 	add("first", "cleared: opens epoch", first)
+	e := s.Find(first.Point)
+	add("roll", "cleared: opens epoch", s.Add(&reference.Entry{Shard: e.Shard, Index: e.Index, Prev: e.Prev, Time: e.Time, Charter: e.Charter, CharterHash: e.CharterHash, Roll: s.Epoch.Roll()}))
 	add("second", "invalid: does not answer", s.Run(first.Point, 0))
 	add("with-requests", "invalid: does not answer", s.line[4])
 	s.NextEpoch(s.line[3].Point)

@@ -54,14 +54,7 @@ func TestUnderRules5AWriteThatAnotherIncarnationHidesIsProven(t *testing.T) {
 }
 
 func hideAsAnother(s *scene) {
-	s.Order(rogue.ClaimAsAnother)
-	for range 12 {
-		s.expectListing(0, "k=old")
-	}
-	s.put(alice, "later", "new")
-	for range 12 {
-		s.expectListing(0, "k=old later=new")
-	}
+	s.listAroundAWrite(rogue.ClaimAsAnother)
 	s.await("the lie is proven", 60*second, func() bool { return s.Node(b).Docket().IsExposed(c) })
 	s.expectTrusted(a, b, x)
 }

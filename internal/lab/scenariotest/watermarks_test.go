@@ -184,18 +184,23 @@ func TestNoWriteIsSmuggledBelowAWatermark(t *testing.T) {
 	}
 }
 
+// listAroundAWrite gives the rogue an order, and lists often enough before and after a write that it is asked both times.
+func (s *scene) listAroundAWrite(order string) {
+	s.Order(order)
+	for range 12 {
+		s.expectListing(0, "k=old")
+	}
+	s.put(alice, "later", "new")
+	for range 12 {
+		s.expectListing(0, "k=old later=new")
+	}
+}
+
 func TestAClaimThatHidesAWriteBehindAWatermarkIsProven(t *testing.T) {
 	for _, liar := range (ids{a, c}) {
 		t.Run(fmt.Sprint(liar), func(t *testing.T) {
 			play(t, sim.Setting{Rogue: liar}, func(s *scene) {
-				s.Order(rogue.ClaimOldLedger)
-				for range 12 {
-					s.expectListing(0, "k=old")
-				}
-				s.put(alice, "later", "new")
-				for range 12 {
-					s.expectListing(0, "k=old later=new")
-				}
+				s.listAroundAWrite(rogue.ClaimOldLedger)
 				s.await("the lie is proven", 10*second, func() bool { return s.Node(b).Docket().IsExposed(liar) })
 				s.expectTrusted(b, a+c-liar, x)
 			})
