@@ -20,7 +20,7 @@ Independent, model-run tests of ead48d02 left leads on the council and on proofs
 | A follower of the decider races the answer to an inquiry | [Mended](bugs/bug-stale-votes-keep-a-lock.md) before: nobody can guess the nonce. By reading |
 | A challenger whose wall clock is slow suspects honest servers | [Mended](bugs/bug-clock-jump-leaves-honest-suspected.md) before |
 | One dispute in half a second shields other lies | [Mended](bugs/bug-false-listing-behind-a-cut.md) before: the others are kept |
-| A rogue stops a shard at will, and names it as a decider. Which `recover` mends that stall? | Both known ways to stop one are mended, and none needs a `recover`. A shard that has stopped for other reasons is [K23](bugs/bug-k23-one-firm-can-slow-others.md) |
+| A rogue stops a shard at will, and names it as a decider. Which `recover` mends that stall? | Both known ways to stop one are mended, and none needs a `recover`. A shard that has stopped for other reasons is [K23](bugs/bug-k23-one-firm-slows-others.md) |
 | A leader pads a parcel, which its followers log whole | True, and no new power. Each statement must come with its entry, and the leader could as well send entries of a megabyte, which are kept as long. The threat model has that limit. By reading |
 | The rogue's stamp counts if an honest member has none | True, and no fix. Of two stamps the lower may be the rogue's, which would backdate a commit. The higher can only delay or abort a transaction on the rogue's own shard, as its silence can. A member that lacks the time is replaced. By reading |
 | A rogue holds a councillor's fetch of the table for 8 s | True, and open. Sources take turns, so it is once for each catching up, and the council waits only if it needs that councillor. By reading |
