@@ -122,7 +122,7 @@ func (g *txnGate) learn(a *txnAttempt, took, now time.Duration) {
 // all the room and cost the union nothing. In an overload a shard with so many calls answers some.
 func (a *txnAttempt) isInOutage(now time.Duration) bool {
 	for i := range a.parts {
-		if p := &a.parts[i]; (p.call != nil || a.decider == nil) && p.shard.count > fewCalls/4 && !a.s.seemsToServe(p.shard, now) {
+		if p := &a.parts[i]; (p.call != nil || a.decider == nil) && p.shard.count+len(p.shard.doubters) > fewCalls/4 && !a.s.seemsToServe(p.shard, now) {
 			return true
 		}
 	}

@@ -69,7 +69,7 @@ type firm struct {
 	seniors                  [2]senior // the last two
 	waitsUntil, starvesUntil time.Duration
 	credit                   float64
-	// The steps of transactions go first, since those may hold locks on other shards.
+	// The steps of transactions go first, since those may hold locks on other shards. So do the reads by which their clients find out that the shard serves.
 	steps, others []Held
 	bytes         int
 }
@@ -128,7 +128,7 @@ func (p *Pacer) Take(id charter.Firm, from transport.Peer, q *frame.Call, now ti
 		return Shed
 	}
 	kept := Held{from, *q, now}
-	if f.bytes += q.Size(); step != nil {
+	if f.bytes += q.Size(); step != nil || q.Request.Op == reference.GetClock {
 		f.steps = append(f.steps, kept)
 	} else {
 		f.others = append(f.others, kept)
