@@ -114,7 +114,9 @@ func TestNoCreditMakesAnUndecidedShortfallFalse(t *testing.T) {
 		b.expect(b.Prepare(short, 0), "prepared short")
 		b.expect(b.Commit(b.payment(-49, reference.NoFloor)), "committed")
 		b.Wait(time.Minute) // which takes a checkpoint
-		if overtaking := b.payment(-1, reference.NoFloor); overtaking.HasDecider() {
+		if overtaking := b.payment(-1, reference.NoFloor); b.Charter.Rules() >= charter.SixthRules { // it is past the deadline: see the next test
+			b.expect(b.Commit(overtaking), "committed")
+		} else if overtaking.HasDecider() {
 			b.expect(b.Prepare(overtaking, 0), "locked")
 		} else {
 			b.expect(b.Commit(overtaking), b.sinceFourth("aborted conflict", "committed"))
@@ -123,6 +125,19 @@ func TestNoCreditMakesAnUndecidedShortfallFalse(t *testing.T) {
 		b.Commit(short)
 		b.expect(b.Commit(b.payment(-50, reference.NoFloor)), "committed")
 	})
+}
+
+// The shortfall's revision is at most its deadline, so a credit that is prepared after that follows it.
+func TestAStalledShortfallKeepsCreditsOutOnlyUntilItsDeadline(t *testing.T) {
+	for rules, want := range map[int]string{charter.FifthRules: "locked", charter.SixthRules: "prepared"} {
+		b := bankUnder(t, rules)
+		stalled := b.Sign("c1", reference.Txn{DecidingKey: []byte(payee), Actions: b.payment(150, 0).Actions})
+		b.expect(b.Prepare(stalled, 0), "prepared short")
+		b.Pass(stalled.Deadline.Sub(b.Now) - time.Millisecond)
+		b.expect(b.Prepare(b.txn(credit(payer, 100)), 0), "locked")
+		b.Pass(3 * reference.MaxLife)
+		b.expect(b.Prepare(b.txn(credit(payer, 100)), 0), want)
+	}
 }
 
 // W2011.

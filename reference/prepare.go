@@ -119,6 +119,10 @@ type plannedHold struct {
 
 // reserve judges the adds, notes their refusals, and returns a hold on each amount. Even one that adds nothing keeps the account open.
 func (m *Machine) reserve(t *turn, proposal uint64) (holds []plannedHold, isSure bool) {
+	var overdue uint64
+	if m.terms.Rules() >= charter.SixthRules {
+		overdue = proposal - min(proposal, uint64(MaxLife))
+	}
 	for i := range t.stakes {
 		k, h := &t.stakes[i], hold{proposal: proposal, at: proposal, floor: NoFloor, ceiling: noCeiling}
 		for number, a := range t.actions(k) {
@@ -130,7 +134,7 @@ func (m *Machine) reserve(t *turn, proposal uint64) (holds []plannedHold, isSure
 				continue
 			}
 			a := &Action{Else: a.Else, By: a.By, Floor: a.floorIn(m.terms)}
-			switch fault, isSure := k.account.judge(&k.state.Record, a); {
+			switch fault, isSure := k.account.judge(&k.state.Record, a, overdue); {
 			case !isSure:
 				k.isUnsure = true
 				return nil, false

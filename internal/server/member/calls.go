@@ -27,7 +27,9 @@ func (m *Member) Call(from transport.Peer, q *frame.Call) {
 		return
 	}
 	if !isForwarded && m.srv.isErrand(&q.Request) {
-		m.takeErrand(c)
+		if !m.srv.isInDebt(&q.Request) { // no honest errand prepares
+			m.takeErrand(c)
+		}
 		return
 	}
 	if q.Epoch < m.epoch.Number {

@@ -148,9 +148,9 @@ func (c *courier) noteDebtors(l *lane, now time.Duration) {
 
 // isInDebt reports whether a request prepares a transaction for a client whose earlier ones the server cannot end fast enough.
 //
-// Attack: a client only prepares, which is half the work of ending. Defence: it is turned away until the server has caught up.
+// Attack: a client only prepares, which is half the work of ending. Defence: its transactions are turned away, whoever carries them, until the server has caught up.
 func (s *Server) isInDebt(q *reference.Request) bool {
-	return q.Step != nil && q.Step.Prepare && slices.Contains(s.courier.debtors, q.Client)
+	return q.Step != nil && q.Step.Prepare && q.Step.Txn != nil && slices.Contains(s.courier.debtors, q.Step.Txn.Client)
 }
 
 // budgetOf returns the count in which a lane's next errand goes, or nil if there is no room for it.
