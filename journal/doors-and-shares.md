@@ -17,6 +17,7 @@ It takes its place at the gate before it waits at any shard, and a wide one take
 The hard part is that callers who wait for their answers must not be taken for a flood. Once refused they call again, and then look just like one. That undid the first door. So:
 
 - The door shuts only if the queue **and** the client's transactions in all have grown at four samples, 0.4 s apart. A pool that grows does so at one or two, and callers that move between keys at none.
+- It opens again if the demand triples once it refuses, as a pool's does.
 - It opens after 30 s in any case, and then after twice as long each time. A wrong guess thus ends. A flood that ends within about 6 s of an opening leaves a queue for up to 4 s.
 
 | Tried, in simulated time | What happened |
@@ -44,6 +45,8 @@ The capacity is what 48 callers get, or four at the key. Larger entries serve mo
 **What it costs.** A pool with more callers than can be served in three quarters of their time-out has its excess refused only then.
 Shutting the door on it was tried. Its 2,000 callers then made 4,500 calls a second, their gateway took 1.5 of four shared cores, and 11 to 49% of the other firms' payments at a key failed.
 
+A transaction that doubts a shard used to read its clock, each for itself. Beside a slow or paced shard, about 600 of a flood's 2,000 were outside the gate, and such reads used up the firm's share. They now [share one read](../internal/session/txndoubts.go).
+
 ## A share for each firm
 
 Equal turns do not help a lock. It passes on once in about three rounds, and a flood makes rounds ten times as long. But long rounds are also what serves the most calls, so no client should keep them short all the time.
@@ -62,3 +65,19 @@ A step shows that its client has met locks by naming an unusual decider, and tha
 
 **What it costs.** The flooder made 42 to 233 payments a second in those runs, where it might have made about twice the larger figure. Some of its own payments then end with an unknown outcome.
 A rogue client can avoid the limit for its transactions by feigning waits, and is then where it was before. Servers cannot give back processor time that a flooding gateway takes on their own machine.
+
+## Verdicts on the other suspicions
+
+| Suspicion | Verdict |
+|---|---|
+| Rival transactions starve, as at the racers' seed 42 | Not seen again. Seeds 0 to 8 and 42 pass, and the slowest of eight took 4.1 s. The other 54 were not run. Honest firms can still spend their allowances |
+| An account at its floor refuses late | **Open.** Of 4,000 payments at six times its capacity, 2,976 were refused at once and 377 late. Payments that wait for a lock leave the gate, and only keys that are put have a queue |
+| A few stopped shards fail payments that do not name them | **Open.** An earlier trace blamed the failover. Waiting transactions now send a stopped shard one read and not one each. It was not measured again |
+| Payments collapse on a crowded host | **Open.** See below |
+| A transaction whose two rounds take over 1.5 s is always refused | **No fix** within promise 63. A shard cannot tell a slow coordinator from a dead one, so a lock that must end 2 s after a gateway's death cannot wait longer for a slow one. To extend a deadline would take a signed message to each shard, which is as slow. Only the half second for lagging clocks could be gained |
+| Keys stay locked while their decider is stopped, also when a rogue chose it (K23) | **No fix.** The decider may have committed and answered before it stopped. To release the key could then tear a payment, and the other shards see the same messages in both cases. A second decider only moves the problem: the decider is already three servers, and stops only beyond the promised faults |
+| A payer's debit stays held by the payee's stopped shard | The same argument, once that shard decides. It does so only under contention. [With the payer deciding](contended-shards-in-turn.md), 37 of the racers' payments were refused with no fault, so that was left |
+| A rogue keeps its locks' priority for six seconds | **Open.** Six seconds is what an honest transaction may wait in a crowd, and the two send the same steps. No attempt was made |
+| A server prepares without limit | [Mended in part](bugs/bug-a-server-prepares-for-a-debtor.md) |
+| A stalled shortfall keeps credits out | [Mended](bugs/bug-stalled-shortfall-keeps-credits-out.md) |
+| Adds behind a stopped decider take six times the disk, and an account cannot be read for 100 s after a million | **Open.** No attempt was made |

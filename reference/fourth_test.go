@@ -113,7 +113,7 @@ func TestNoCreditMakesAnUndecidedShortfallFalse(t *testing.T) {
 		short := b.payment(150, 0)
 		b.expect(b.Prepare(short, 0), "prepared short")
 		b.expect(b.Commit(b.payment(-49, reference.NoFloor)), "committed")
-		b.Wait(time.Minute) // which takes a checkpoint
+		b.Wait(time.Minute)                                                                          // which takes a checkpoint
 		if overtaking := b.payment(-1, reference.NoFloor); b.Charter.Rules() >= charter.SixthRules { // it is past the deadline: see the next test
 			b.expect(b.Commit(overtaking), "committed")
 		} else if overtaking.HasDecider() {

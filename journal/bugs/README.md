@@ -362,6 +362,9 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-payments-overload-collapses.md](bug-payments-overload-collapses.md): starved servers replaced each other, until almost no payment was made.
 - [bug-busy-key-refuses-late.md](bug-busy-key-refuses-late.md): nothing bounded the queue for one key's lock.
 - [bug-rivals-begin-at-different-shards.md](bug-rivals-begin-at-different-shards.md): transactions that shared many keys aborted each other until their time ran out.
+- [bug-rivals-deadlock-across-gateways.md](bug-rivals-deadlock-across-gateways.md): each gateway took its own busiest key first.
+- [bug-stalled-shortfall-keeps-credits-out.md](bug-stalled-shortfall-keeps-credits-out.md): a short payment's ceiling outlasted its deadline.
+- [bug-a-server-prepares-for-a-debtor.md](bug-a-server-prepares-for-a-debtor.md): the rule against a client that only prepares looked at the carrier.
 - [bug-flood-starves-others-locks.md](bug-flood-starves-others-locks.md): a flood's delay lowered what a shared key can serve.
 - [bug-batches-are-refused-late.md](bug-batches-are-refused-late.md): the gate's door did not see the shards' queues.
 - [bug-equal-stalls-move-seats.md](bug-equal-stalls-move-seats.md): chance made one of many equal servers seem slow.

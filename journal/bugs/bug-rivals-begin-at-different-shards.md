@@ -1,6 +1,6 @@
 # Rivals for the same keys began at different shards, and starved
 
-> **Current.** One cause is mended. Another is open: see "What is left".
+> **Current.** One cause is mended. Rivals now [wait in their client](../doors-and-shares.md), and seed 42 passes. Honest firms can still spend their allowances: see "What is left".
 
 **Found by** `TestRacersAtTheirFloorsHoldUpNobodyForLong`. It has no script.
 
@@ -44,6 +44,6 @@ Here 24 callers put some shared keys and two records, 15 ms apart, for 8 s, in f
 
 **What is left.**
 
-- Seed 42 still fails. A near variant was traced there: honest firms had spent their allowances at some shards and not at others, so shards ranked two rivals differently, and each had to give way to the other.
+- Seed 42 still failed. A near variant was traced there: honest firms had spent their allowances at some shards and not at others, so shards ranked two rivals differently, and each had to give way to the other.
   With allowances off, that variant's slowest took 3 s in place of 9. They are the defence against a rogue's locks, and were left alone.
-- A client sees only its own transactions. Rivals that each come through another gateway go as before.
+- A client sees only its own transactions. Rivals through different gateways [lost by that](bug-rivals-deadlock-across-gateways.md).

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
@@ -139,5 +141,39 @@ func TestALongQueueAtAKeyIsNoOverload(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// Whether a debit can be made depends on the credits that are under way, so the account serves few at a time.
+func TestTheExcessAtAnAccountAtItsFloorIsRefusedAtOnce(t *testing.T) {
+	knownbug.Open(t, "floor-refuses-late", "have failed late")
+	labtest.Thorough(t)
+	t.Parallel()
+	s := newScene(t, 0, sim.Setting{Shards: 2})
+	poor, rich := []byte(referencetest.Key(s.Charter(), 0, "poor")), []byte(referencetest.Key(s.Charter(), 1, "rich"))
+	s.mustCommit(session.Txn{Then: []session.Action{{Kind: reference.Put, Key: poor, Value: []byte("0")}, {Kind: reference.Put, Key: rich, Value: []byte("1000000")}}})
+	s.SetLatency(50 * time.Millisecond)
+	const rate = 400
+	n := &tally{}
+	for i := range 10 * rate {
+		txn := session.Txn{Then: [][]session.Action{transfer(poor, rich, 10), transfer(rich, poor, 10)}[i%2]}
+		s.Do(alice, func(c *session.Session) { s.startCounted(c, txn, n, func() {}) })
+		s.Wait(second / rate)
+	}
+	if s.Wait(10 * second); n.failedLate > 0 {
+		s.Errorf("some have failed late: %+v", *n)
+	}
+}
+
+func TestTheExcessOfAPoolIsRefusedAtOnce(t *testing.T) {
+	knownbug.Open(t, "pool-is-refused-late", "have failed late")
+	labtest.Thorough(t)
+	t.Parallel()
+	s := newScene(t, 0, sim.Setting{Shards: 2})
+	s.put(alice, debtor, "1000")
+	s.put(alice, creditor, "1000")
+	s.SetLatency(20 * time.Millisecond)
+	if _, n := s.keepLocking(200, 5*second); n.failedLate > 0 {
+		s.Errorf("some have failed late: %+v", *n)
 	}
 }

@@ -63,13 +63,15 @@ func (d *Door) Admits(l Load, timeout, now time.Duration) bool {
 	default:
 		d.movedAt = now
 	}
-	d.sample(l, now)
+	d.sample(l, timeout, now)
 	d.came++
 	if d.isClosed(now) && l.Waiting >= fewWaiting && d.waitFor(l) > shortWait {
 		d.refusedAt, d.hasRefused = now, true
 		return false
 	}
-	isFull := d.growth >= floodSamples/2 && !d.hasStopped(now) && d.waitFor(l) > window.MayWait(timeout, d.pace())
+	// A pool takes a moment to arrive, so the growth must have lasted for about a sixth of the newcomer's time.
+	hasGrown := d.growth >= min(int(timeout/(6*sampleEvery)), floodSamples)
+	isFull := hasGrown && !d.hasStopped(now) && d.waitFor(l) > window.MayWait(timeout, d.pace())
 	d.wasFull, d.hasRefused = d.wasFull || isFull, d.hasRefused || isFull
 	return !isFull
 }
@@ -103,7 +105,7 @@ func (d *Door) isClosed(now time.Duration) bool {
 	return now < d.closedUntil && now-d.refusedAt < calmAfter
 }
 
-func (d *Door) sample(l Load, now time.Duration) {
+func (d *Door) sample(l Load, timeout, now time.Duration) {
 	if now < d.sampleAt {
 		return
 	}
@@ -124,7 +126,7 @@ func (d *Door) sample(l Load, now time.Duration) {
 	}
 	d.past, d.sampleAt = [...]Load{l, d.past[0], d.past[1]}, now+sampleEvery
 	d.came, d.wasFull, d.hasRefused = 0, false, false
-	if d.growth == floodSamples && d.waitFor(l) > longWait && !d.isClosed(now) {
+	if d.growth == floodSamples && d.waitFor(l) > min(longWait, timeout/2) && !d.isClosed(now) {
 		d.closedFor = cmp.Or(2*d.closedFor, firstClosed)
 		d.closedUntil, d.refusedAt = now+d.closedFor, now
 	}

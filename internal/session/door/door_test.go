@@ -1,13 +1,14 @@
 package door_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/internal/session/door"
 )
 
-const step, turn, timeout = 10 * time.Millisecond, 100 * time.Millisecond, 10 * time.Second
+const step, turn = 10 * time.Millisecond, 100 * time.Millisecond
 
 // A queue serves one in each turn, unless it has stopped.
 type queue struct {
@@ -15,10 +16,11 @@ type queue struct {
 	now              time.Duration
 	waiting, refused int
 	isStopped        bool
+	timeout          time.Duration // 10 s if it is 0
 }
 
 func (q *queue) come() {
-	if q.Admits(door.Load{Waiting: q.waiting, All: q.waiting}, timeout, q.now) {
+	if q.Admits(door.Load{Waiting: q.waiting, All: q.waiting}, cmp.Or(q.timeout, 10*time.Second), q.now) {
 		q.waiting++
 	} else {
 		q.refused++
@@ -96,5 +98,12 @@ func TestAPoolThatGrowsLikeAFloodIsSoonServedAgain(t *testing.T) {
 	q.refused = 0
 	if q.run(time.Minute, 60, 0); q.refused > 0 {
 		t.Error(q.refused, "are refused")
+	}
+}
+
+func TestAFloodWithLittleTimeIsKeptShortToo(t *testing.T) {
+	q := &queue{timeout: time.Second}
+	if q.run(6*time.Second, 0, 3*step); q.waiting == 0 || q.waiting > 4 {
+		t.Error(q.waiting, "wait in the flood")
 	}
 }
