@@ -44,7 +44,7 @@ from which a successor union is worked out. See docs/operate/recovering.md.`,
 		}
 		text := fmt.Sprintf("%s holds %s as of %s, with the records of %d shards.\n", args[0], m.Server, m.Time.Format(time.RFC3339), m.Held())
 		if m.Unreceipted != nil {
-			text += fmt.Sprintf("Shards %s gave no receipt here, so a `recover` from this copy MAY LACK THEIR LAST WRITES. An idle shard gives none either. If `ledgerwatch status` shows that this server was behind, take another backup.\n", gateway.ListShards(m.Unreceipted))
+			text += fmt.Sprintf("Shards %s gave no receipt here, so a `recover` from this copy MAY LACK THEIR LAST WRITES. If `ledgerwatch status` shows that this server was behind, take another backup.\n", gateway.ListShards(m.Unreceipted))
 		}
 		return cli.Report(cmd, m, text)
 	}

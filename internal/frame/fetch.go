@@ -16,7 +16,7 @@ type Need byte
 
 // The needs, each with the fields that it uses.
 const (
-	NeedNewest      Need = iota // the supplier's newest receipt
+	NeedNewest      Need = iota // the supplier's newest receipt; any After asks a leader for a new entry too, which protocol 8 ignores
 	NeedNext                    // the first receipt that it keeps above After
 	NeedEntries                 // the entries that lead to To, back to just above After
 	NeedRecords                 // what the store's want in Bytes asks for
@@ -40,6 +40,9 @@ type Want struct {
 
 // AsksForStamp reports whether the answer is to have a [Supply.Stamp]. Bytes that the need has no use for say so.
 func (f *Want) AsksForStamp() bool { return f.Need != NeedRecords && len(f.Bytes) > 0 }
+
+// AsksForEntry reports whether a leader is to make one, even if its shard sleeps.
+func (f *Want) AsksForEntry() bool { return f.Need == NeedNewest && f.After != 0 }
 
 func (*Want) kind() kind     { return kindWant }
 func (f *Want) size() int    { return len(f.Bytes) }

@@ -35,6 +35,9 @@ type wantFrom struct {
 
 func (s *supplier) take(from transport.Peer, f *frame.Want) {
 	w := wantFrom{from, f}
+	if f.AsksForEntry() && s.isAllowed(w) {
+		s.n.shards.touch(f.Shard)
+	}
 	if !fetch.IsBulk(f) || !s.isAllowed(w) {
 		s.answerNow(w)
 		return

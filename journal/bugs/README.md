@@ -148,6 +148,9 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Wrong answers (W)
 
+- [bug-successor-from-a-kept-disk-reuses-revisions.md](bug-successor-from-a-kept-disk-reuses-revisions.md): a kept disk was dated too late, which hid how far the time was ahead.
+- [bug-archive-export-at-a-lost-revision-when-ahead.md](bug-archive-export-at-a-lost-revision-when-ahead.md): a bound by the wall clock let an export through at a lost revision.
+- [bug-lost-version-passes-when-time-is-ahead.md](bug-lost-version-passes-when-time-is-ahead.md): a revision was compared with a restore's date, and a guard on a lost version passed.
 - [bug-archive-history-misses-damaged-keys.md](bug-archive-history-misses-damaged-keys.md): damage to a list of keys, or a removed file, hid a version in silence.
 - [bug-verify-blames-a-rotated-key.md](bug-verify-blames-a-rotated-key.md): an honest archive was called short for what its server's next key had vouched for.
 - [bug-revert-denies-its-own-write.md](bug-revert-denies-its-own-write.md): a key that a program updated after its revert was reported as left alone.
@@ -411,6 +414,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-h3401-a-slanderer-holds-up-a-drain.md](bug-h3401-a-slanderer-holds-up-a-drain.md): a rogue at home kept a draining server seated. Open if the rogue keeps its own seat.
 - [bug-pauses-restart-every-wait.md](bug-pauses-restart-every-wait.md): a peer that kept holding a server up was never complained of.
 - [bug-forced-into-a-block.md](bug-forced-into-a-block.md): the council took a survivor's watermark, and an amendment that stops the time.
+- [bug-h3790-a-backup-warns-of-sleeping-shards.md](bug-h3790-a-backup-warns-of-sleeping-shards.md): the backup of an idle server warned of shards that lacked nothing.
+- [bug-h3401-a-slanderer-holds-up-a-drain.md](bug-h3401-a-slanderer-holds-up-a-drain.md): open; a rogue at home keeps a draining server seated.
 - [bug-h3403-feigned-deafness-has-no-remedy.md](bug-h3403-feigned-deafness-has-no-remedy.md): status advised only mending a sound network.
 - [bug-h3604-a-hold-refuses-a-whole-series.md](bug-h3604-a-hold-refuses-a-whole-series.md): open; overlapping imports can need a new export after a restore.
 - [bug-h3404-a-flood-refuses-payments.md](bug-h3404-a-flood-refuses-payments.md): open; payments fail beside a flood.

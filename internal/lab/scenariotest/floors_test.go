@@ -7,7 +7,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/storage/disk"
@@ -89,9 +88,8 @@ func TestALeadersBackupHasEveryWriteFromBeforeItBegan(t *testing.T) {
 	})
 }
 
-// H3790: the backup waits five seconds for a new receipt, and a sleeping shard makes one each minute.
+// H3790: the backup waits five seconds for a new receipt, and a sleeping shard makes one each minute unless it is asked.
 func TestABackupNamesNoShardThatOnlySleeps(t *testing.T) {
-	knownbug.Open(t, "H3790", "which only sleep")
 	play(t, sim.Setting{Shards: 14}, func(s *scene) {
 		s.fallAsleep()
 		if _, named := s.snapshot(b); named != nil {

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/recovery/ranking"
 	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/reference"
@@ -113,10 +112,9 @@ func (a *Archives) lostIn(shard charter.Shard, revision uint64) int {
 	return era
 }
 
-// beginningOf returns a revision by which a restore's era had begun. The old members may have served beyond the restore's date,
-// so that is the time of the first entry that the archives have of the era, unless the restore would have lapsed by then.
+// beginningOf returns a revision by which a restore's era had begun: the time of the first entry that the archives have of it.
+// The restore's own date is only a lower bound. The old members may have served beyond it, and revisions may be ahead of wall clocks.
 func (a *Archives) beginningOf(shard charter.Shard, r *charter.Recovery) uint64 {
-	dated, lapsed := reference.TimeOf(r.Time), reference.TimeOf(r.Time.Add(closing.RecoveryLapse+r.Lease))
 	for _, k := range a.shards[shard].sections {
 		if k.era < r.Era {
 			continue
@@ -126,13 +124,10 @@ func (a *Archives) beginningOf(shard charter.Shard, r *charter.Recovery) uint64 
 			if i := slices.IndexFunc(s.Entries, func(e *reference.Entry) bool { return e.Index > r.BaseIndex && e.Time != 0 }); i >= 0 {
 				first = s.Entries[i].Time
 			}
-			if k.from.Index > r.BaseIndex {
-				first = min(first, lapsed)
-			}
-			return uint64(max(dated, first))
+			return uint64(max(reference.TimeOf(r.Time), first))
 		}
 	}
-	return uint64(lapsed)
+	return reference.EndOfTime
 }
 
 // settle takes a mark of an era.

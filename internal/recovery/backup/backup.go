@@ -202,13 +202,16 @@ func (m *Manifest) finishCopy(dir string, c *charter.Charter) (err error) {
 }
 
 // Describe is like [Take] for a server that is stopped, but writes only the manifest.
+// That is dated by when the server stopped, which is what shows how far the union's time was ahead: see [Manifest.lead].
 func Describe(dataDir, to string) (*Manifest, error) {
 	if err := BeginUse(dataDir); err != nil {
 		return nil, err
 	}
+	stoppedAt, keepDate := disk.LastWritten(dataDir)
+	defer keepDate()
 	return create(to, func(_ string, m *Manifest) error {
 		return server.WithOffline(dataDir, func(o *server.Offline) error {
-			m.Server, m.Time, m.Kept = fmt.Sprint("member ", o.Server), time.Now().UTC(), true
+			m.Server, m.Time, m.Kept = fmt.Sprint("member ", o.Server), stoppedAt.UTC(), true
 			return m.describe(o)
 		})
 	})

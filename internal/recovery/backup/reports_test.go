@@ -8,7 +8,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/recovery/archive"
@@ -16,6 +18,7 @@ import (
 	"quayside.example/ledgerwatch/internal/recovery/salvage"
 	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/internal/transfer"
+	"quayside.example/ledgerwatch/reference"
 )
 
 func TestABackupHasTheSalvageFilesAndTheLabelsOfItsRows(t *testing.T) {
@@ -35,6 +38,50 @@ func TestABackupHasTheSalvageFilesAndTheLabelsOfItsRows(t *testing.T) {
 		if _, err := os.Stat(filepath.Join(dir, name)); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+// The archive is begun after the restore, once the era's first entries have expired, so nothing in it says when that began.
+func TestNoArchiveIsExportedAtALostRevisionWhileTheTimeIsAhead(t *testing.T) {
+	archives := t.TempDir() // which must outlast the servers
+	s := newScene(t, 4, 4)
+	s.Amend(charter.Change{Kind: charter.SetTerm, Name: "start", Term: time.Now().Add(3 * time.Hour).UTC().Format(time.RFC3339)})
+	for start := uint64(reference.TimeOf(s.Charter.StartOfTime())); s.put("kept") < start; {
+	}
+	old := s.backUp(s.b)
+	lost := s.put("lost")
+	s.lose(s.a, s.b, s.c)
+	s.must(os.Rename(old, s.DataDir(s.b)))
+	s.Start(s.a, s.b, s.c)
+	s.follow(s.advice("," + s.c))
+	s.AwaitHome()
+	s.Await(func(client.Status) error {
+		if revision := s.put("other"); revision < lost+uint64(25*time.Second) { // so that a refill begins from a checkpoint of the new era
+			return errors.New("too early")
+		}
+		return nil
+	})
+	s.wipe(s.a)
+	s.Archives = map[string]string{s.a: archives}
+	s.Start(s.a)
+	s.AwaitHome()
+	export := func(revision uint64) error {
+		a, err := archive.Find(s.Charter, archives)
+		if err == nil {
+			_, err = transfer.ExportArchives(labtest.Context(t), io.Discard, a, []byte("lost"), revision)
+		}
+		return err
+	}
+	since := s.put("other")
+	s.Await(func(status client.Status) error {
+		s.write("other")
+		if slices.ContainsFunc(status.Servers, func(h client.ServerStatus) bool { return h.Archive != nil && h.Archive.Behind > 0 }) {
+			return errors.New("the archive is behind")
+		}
+		return export(since)
+	})
+	if err := export(lost); err == nil || !strings.Contains(err.Error(), "GIVEN UP") {
+		t.Errorf("the error is %v", err)
 	}
 }
 

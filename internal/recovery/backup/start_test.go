@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -30,5 +31,24 @@ func TestASuccessorStartsAboveTheWritesThatItsBackupLacks(t *testing.T) {
 	s.succeed([]*backup.Manifest{m})
 	if start := reference.TimeOf(s.Charter.StartOfTime()); uint64(start) <= lost {
 		t.Fatalf("the successor starts %v below a lost revision", reference.Time(lost).Sub(start))
+	}
+}
+
+// The disk has lain for two hours, in which the union went on.
+func TestAKeptDiskIsDatedByWhenItsServerStopped(t *testing.T) {
+	s := newScene(t, 4, 4)
+	s.put("kept")
+	s.Stop(s.a)
+	stopped := time.Now().Add(-2 * time.Hour)
+	logs, err := filepath.Glob(filepath.Join(s.DataDir(s.a), "*.batches"))
+	s.must(err)
+	for _, path := range logs {
+		s.must(os.Chtimes(path, stopped, stopped))
+	}
+	for _, name := range []string{"first", "again"} {
+		m, err := backup.Describe(s.DataDir(s.a), filepath.Join(t.TempDir(), name))
+		if s.must(err); m.Time.Sub(stopped).Abs() > time.Second {
+			t.Errorf("it is dated %v after its server stopped", m.Time.Sub(stopped))
+		}
 	}
 }

@@ -131,6 +131,12 @@ func (l *leader) isTickDue() bool {
 // isInUse reports whether a client's call was ordered lately. Another is then likely, so the members go on testing each other.
 func (l *leader) isInUse() bool { return l.m.srv.Now() < l.inUseUntil }
 
+// wake counts as a call. However often it is called, the ledger gains one entry at each beat.
+func (l *leader) wake() {
+	l.m.noteRest()
+	l.inUseUntil = max(l.inUseUntil, l.m.srv.Now()+2*beatEvery)
+}
+
 // owesReceipt reports whether the followers lack the receipt of the last entry, or have only one with no time.
 func (l *leader) owesReceipt() bool {
 	return l.passed == nil || l.passed[0].Point != l.m.copy.Head() || l.lacksDate && l.latest() != 0

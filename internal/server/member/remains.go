@@ -6,8 +6,10 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/recovery/ranking"
 	"quayside.example/ledgerwatch/internal/storage/store"
+	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -149,6 +151,15 @@ func (m *Member) IsCurrent(since uint64) bool {
 	f := m.copy.Final()
 	isFresh := m.state == Open && f.Index > max(since, m.epoch.Base.Index)
 	return isFresh && (m.copy.Held().Index == f.Index || !m.IsHome() && m.copy.Ran().Index == 0)
+}
+
+// AskForEntry has the leader make one soon, though the shard may be asleep. Its receipt is what [Member.IsCurrent] waits for.
+func (m *Member) AskForEntry() {
+	if m.leader != nil {
+		m.leader.wake()
+	} else if m.state == Open {
+		m.srv.Send(transport.Peer{Member: m.epoch.Seats[0].Server}, &frame.Want{Shard: m.shard, Urgent: true, Need: frame.NeedNewest, After: 1})
+	}
 }
 
 // IsReliedOn reports whether a restore may count on a copy: its server has a seat, or records of the shard.

@@ -52,7 +52,9 @@ func (c Client) start(txn session.Txn, deadline time.Time, done func(*session.Tx
 		done(nil, err)
 	} else if slices.ContainsFunc(txn.If, func(c session.Compare) bool { return c.Target == session.FieldValue }) {
 		newJudge(c, txn, deadline, done).begin()
-	} else if slices.ContainsFunc(txn.If, func(compare session.Compare) bool { return doubtsVersionsSince(c.Charter(), txn, compare) != 0 }) {
+	} else if slices.ContainsFunc(txn.If, func(compare session.Compare) bool {
+		return doubtsVersionsSince(c.Charter(), txn, compare, unknownLead) != 0
+	}) {
 		c.judgeVersions(txn, deadline, done)
 	} else {
 		c.Transact(txn, deadline, done)

@@ -18,7 +18,8 @@ import (
 // A transaction that the backup has as prepared even creates its keys again at their old revision.
 
 // doubtsVersionsSince returns the time of the first restore that may have lost a version which a comparison could mistake, or 0.
-func doubtsVersionsSince(union *charter.Charter, txn session.Txn, c session.Compare) (since reference.Time) {
+// A restore is dated by a wall clock, so it needs to know by how much revisions are ahead of those.
+func doubtsVersionsSince(union *charter.Charter, txn session.Txn, c session.Compare, ahead reference.Time) (since reference.Time) {
 	asksIfAbsent := c.Number <= 0 || c.Relation == reference.Less && c.Number == 1
 	if c.Target != reference.FieldVersion || asksIfAbsent || uint64(c.Number) >= reference.FirstCountIn(1) && !isBound(c) {
 		return 0
@@ -28,11 +29,20 @@ func doubtsVersionsSince(union *charter.Charter, txn session.Txn, c session.Comp
 	}
 	shard := union.ShardOf(c.Key)
 	for r := union.NewestRecovery(shard); r != nil; r = union.At(r.Era - 1).NewestRecovery(shard) { // even a whole succession, as old snapshots pass for the last disks
-		if at := reference.TimeOf(r.Time); r.Survivor == 0 && !demandsCreationSince(txn, c.Key, at) {
+		if at := reference.TimeOf(r.Time); r.Survivor == 0 && !demandsCreationSince(txn, c.Key, at+ahead) {
 			since = at
 		}
 	}
 	return since
+}
+
+// unknownLead stands for that until a read has shown it.
+const unknownLead = reference.EndOfTime
+
+// leadOf returns by how much a read that has just ended is ahead of the wall clock.
+func (c Client) leadOf(read *session.TxnResult) reference.Time {
+	now := reference.TimeOf(c.Now())
+	return max(reference.Time(read.Revision), now) - now
 }
 
 func isBound(c session.Compare) bool {
@@ -64,10 +74,10 @@ func (c Client) judgeVersions(txn session.Txn, deadline time.Time, done func(*se
 // a doubted key to a version of the lost life. That is so once the version has leapt, or if it will at the next put, as the key is from before the restore.
 func (c Client) vetVersions(txn session.Txn, deadline time.Time, done func(*session.TxnResult, error)) {
 	var look session.Txn
-	var since []reference.Time
+	var doubted []session.Compare
 	for _, compare := range txn.If {
-		if at := doubtsVersionsSince(c.Charter(), txn, compare); at != 0 {
-			look.Then, since = append(look.Then, session.Action{Kind: reference.Get, Key: compare.Key}), append(since, at)
+		if doubtsVersionsSince(c.Charter(), txn, compare, unknownLead) != 0 {
+			look.Then, doubted = append(look.Then, session.Action{Kind: reference.Get, Key: compare.Key}), append(doubted, compare)
 		}
 	}
 	c.Transact(look, deadline, func(r *session.TxnResult, err error) {
@@ -75,9 +85,9 @@ func (c Client) vetVersions(txn session.Txn, deadline time.Time, done func(*sess
 			done(nil, err)
 			return
 		}
-		for i, get := range look.Then {
-			if err != nil || !r.Effects[i].Found || r.Effects[i].Version < reference.FirstCountIn(1) && r.Effects[i].Revision >= uint64(since[i]) {
-				done(nil, refuseVersion(txn, fmt.Sprintf("a restore may have lost an earlier key named %q with the same version: have the firms consent to a comparison of its mod_revision", get.Key)))
+		for i, compare := range doubted {
+			if err != nil || mayComeAgain(&r.Effects[i], doubtsVersionsSince(c.Charter(), txn, compare, c.leadOf(r))) {
+				done(nil, refuseVersion(txn, fmt.Sprintf("a restore may have lost an earlier key named %q with the same version: have the firms consent to a comparison of its mod_revision", compare.Key)))
 				return
 			}
 		}
@@ -85,9 +95,13 @@ func (c Client) vetVersions(txn session.Txn, deadline time.Time, done func(*sess
 	})
 }
 
+func mayComeAgain(now *session.Effect, since reference.Time) bool {
+	return since != 0 && (!now.Found || now.Version < reference.FirstCountIn(1) && now.Revision >= uint64(since))
+}
+
 // mayBeAnotherLife heeds no restore after the era of the read, as that has not taken effect.
 func (j *judge) mayBeAnotherLife(c session.Compare, found *session.Effect, read *session.TxnResult) bool {
-	since := doubtsVersionsSince(cmp.Or(j.Charter().At(read.EraOf(c.Key)), j.Charter()), j.txn, c)
+	since := doubtsVersionsSince(cmp.Or(j.Charter().At(read.EraOf(c.Key)), j.Charter()), j.txn, c, j.leadOf(read))
 	mayMistake := found.Found && found.Version < reference.FirstCountIn(1) && (found.Version == uint64(c.Number) || isBound(c))
 	return since != 0 && mayMistake && found.Revision >= uint64(since)
 }
