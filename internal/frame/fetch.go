@@ -17,7 +17,7 @@ type Need byte
 // The needs, each with the fields that it uses.
 const (
 	NeedNewest      Need = iota // the supplier's newest receipt; any After asks a leader for a new entry too, which protocol 8 ignores
-	NeedNext                    // the first receipt that it keeps above After
+	NeedNext                    // the first receipt that it keeps above After, and perhaps the next ones as far as the index of To
 	NeedEntries                 // the entries that lead to To, back to just above After
 	NeedRecords                 // what the store's want in Bytes asks for
 	NeedExcuse                  // its own vouch and its leader's for To
@@ -67,7 +67,7 @@ type Supply struct {
 	ID      uint64
 	Urgent  bool
 	Entries []*reference.Entry // newest first
-	Bytes   []byte             // an encoded [epoch.Final] or [epoch.SignedVouch], or the store's reply
+	Bytes   []byte             // each [epoch.Final] in a row, an [epoch.SignedVouch], or the store's reply
 	Excuse  *epoch.Excuse
 	Stamp   uint64 // see [SeatStatus]. A refusal has none, and 0 is not sent
 }

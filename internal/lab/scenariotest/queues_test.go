@@ -8,7 +8,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/transport"
 )
@@ -119,9 +118,8 @@ func TestAServerGetsItsSeatBackThroughLongQueues(t *testing.T) {
 	}
 }
 
-// H1287. It fetches the ledger from one kept receipt to the next, in two round trips each.
+// H1287. It fetched the ledger from one kept receipt to the next, in two round trips each.
 func TestAServerIsSoonBackFromALongAbsenceThroughQueues(t *testing.T) {
-	knownbug.Open(t, "H1287", "it has no seat after a minute")
 	play(t, sim.Setting{}, func(s *scene) {
 		s.Kill(a)
 		s.await("it is replaced", 5*second, func() bool { return !s.isSeated(a) })

@@ -46,6 +46,7 @@ type filler struct {
 	saltSilences    map[charter.ID]int // see salts.go
 	waypoints       []reference.Point  // within the gap, and known by their hashes to lead to its end; the lowest last
 	nearest         *epoch.Final       // see orNearest
+	strides         strides
 	own             foundTail
 	salvaged        ranking.Tail
 	gleaning        gleaning
@@ -83,7 +84,7 @@ func (f *filler) forgetEra(next *epoch.Epoch) {
 	} else {
 		m.copy.ForgetGap()
 	}
-	f.newest, f.caughtUpUntil, f.waypoints, f.m.kept = reference.Point{}, 0, nil, closing.Kept{}
+	f.newest, f.caughtUpUntil, f.waypoints, f.strides, f.m.kept = reference.Point{}, 0, nil, strides{}, closing.Kept{}
 }
 
 // hasCaughtUp reports whether it has the records as of a receipt that was the newest a moment ago.
@@ -434,122 +435,6 @@ func (f *filler) follow() {
 			f.vain = vain + 1
 		}
 	})
-}
-
-// bridge fetches the entries at the start of a gap: all of them if they are few, and otherwise those up to the source's next receipt.
-//
-// Attack: that receipt is of an earlier era, and of a branch that a `recover` has given up.
-// Defence: only a receipt of the present era shows that a point is on this ledger. Below those, only hashes do.
-func (f *filler) bridge(from fetch.Source, after, to reference.Point) {
-	f.waypoints = slices.DeleteFunc(f.waypoints, func(p reference.Point) bool { return p.Index <= after.Index || p.Index >= to.Index })
-	switch {
-	case len(f.waypoints) > 0:
-		f.descend(from, after, f.waypoints[len(f.waypoints)-1])
-	case f.m.epoch.Number == 0: // a successor has no receipt of its own yet, and each source may have only a part
-		f.descend(from, after, to)
-	case to.Index-after.Index <= nearGap && f.isFirstTry():
-		f.fetchStretch(from, after, to, nil)
-	default:
-		f.fetch.Next(from, f.m.srv.Checker, after.Index, func(final *epoch.Final) {
-			switch final = f.orNearest(final, after); {
-			case f.fetch.WasOverdue():
-				f.ended(false)
-			case final == nil || final.Vouches[0].Point.Index >= to.Index:
-				f.fetchStretch(from, after, to, nil)
-			case final.Epoch.Era != f.m.epoch.Era:
-				f.descend(from, after, to)
-			default:
-				f.fetchStretch(from, after, final.Vouches[0].Point, final)
-			}
-		})
-	}
-}
-
-// orNearest notes a source's next receipt after a point, and returns the nearest that any source has shown.
-// A former stand-in's ledger ends beyond its last receipt of that turn, at the one from which the next stand-in began.
-func (f *filler) orNearest(shown *epoch.Final, after reference.Point) *epoch.Final {
-	if f.nearest != nil && f.nearest.Vouches[0].Point.Index <= after.Index {
-		f.nearest = nil
-	}
-	if shown == nil || f.nearest != nil && f.nearest.Vouches[0].Point.Index < shown.Vouches[0].Point.Index {
-		return f.nearest
-	}
-	if shown.Epoch.Era == f.m.epoch.Era {
-		f.nearest = shown
-	}
-	return shown
-}
-
-// bridgeInstead turns to the ledger of a source that lacks what it was asked for. It may have a part that no other has.
-func (f *filler) bridgeInstead(from fetch.Source) {
-	if after, to, hasGap := f.m.copy.Gap(); hasGap && !f.fetch.WasOverdue() {
-		f.bridge(from, after, to)
-	} else {
-		f.ended(false)
-	}
-}
-
-// descend goes one step back from a point of the ledger. It keeps the entries only if they reach the start of the gap,
-// and otherwise the point before them, since a gap may be far more than memory holds.
-func (f *filler) descend(from fetch.Source, after, to reference.Point) {
-	take := func(entries []*reference.Entry, ok bool) {
-		if ok && entries[0].Index > after.Index+1 {
-			f.waypoints = append(f.waypoints, entries[0].Before())
-			f.ended(true)
-		} else {
-			f.ended(ok && f.insert(entries))
-		}
-	}
-	if own := f.setAside(after, to); own != nil {
-		take(own, true)
-	} else {
-		f.fetch.Entries(from, fetch.Stretch{To: to, Floor: after.Index, OneAnswer: true}, take)
-	}
-}
-
-func (f *filler) fetchStretch(from fetch.Source, after, to reference.Point, final *epoch.Final) {
-	take := func(entries []*reference.Entry, ok bool) {
-		if ok = ok && f.insert(entries); ok && final != nil {
-			f.m.settle(final)
-		}
-		f.ended(ok)
-	}
-	if own := f.setAside(after, to); own != nil {
-		take(own, true)
-	} else {
-		f.fetch.Entries(from, fetch.Stretch{To: to, Floor: after.Index}, take)
-	}
-}
-
-// insert adds some entries of the ledger, if they begin the gap.
-func (f *filler) insert(entries []*reference.Entry) (ok bool) {
-	if after, _, hasGap := f.m.copy.Gap(); !hasGap || entries[0].Before() != after {
-		return false
-	}
-	for _, e := range entries {
-		f.m.copy.Insert(e)
-	}
-	f.isStuck = false
-	return true
-}
-
-// takeBack begins the gap with the entries up to a final point, if this server has set them all aside.
-func (f *filler) takeBack(after, to reference.Point) (ok bool) {
-	entries := f.setAside(after, to)
-	return entries != nil && f.insert(entries)
-}
-
-// setAside returns the entries between two points, if this server has set them all aside. It may be the last that has them.
-func (f *filler) setAside(after, to reference.Point) (entries []*reference.Entry) {
-	for to.Index > after.Index {
-		e := f.m.copy.Find(to)
-		if e == nil {
-			return nil
-		}
-		entries, to = append(entries, e), e.Before()
-	}
-	slices.Reverse(entries)
-	return entries
 }
 
 func (f *filler) fill() {

@@ -22,10 +22,13 @@ import (
 const MaxBytes = 128 << 20
 
 // Weight is about the bytes that an entry takes in memory. For an empty one, or one of reads, that is ten times its size.
-func Weight(e *reference.Entry) int { return e.Size() + portion/frame.MaxEntries + 256*len(e.Requests) }
+func Weight(e *reference.Entry) int { return e.Size() + Portion/frame.MaxEntries + 256*len(e.Requests) }
 
-// portion is the [Weight] at which an answer ends, if more entries are wanted.
-const portion = reference.MaxValues
+// Portion is the [Weight] at which an answer ends, if more entries are wanted.
+const Portion = reference.MaxValues
+
+// MostReceipts bounds those in one answer.
+const MostReceipts = 16
 
 // largeAnswer is more than a receipt takes.
 const largeAnswer = 4 << 10
@@ -166,16 +169,29 @@ func (f *Fetcher) ask(from Source, want frame.Want, then func(*frame.Supply)) {
 
 // Newest fetches the source's newest receipt. done gets one that is checked, or nil.
 func (f *Fetcher) Newest(from Source, c *charter.Checker, done func(*epoch.Final)) {
-	f.ask(from, frame.Want{Need: frame.NeedNewest}, func(s *frame.Supply) { done(f.openFinal(c, s, 0)) })
+	f.ask(from, frame.Want{Need: frame.NeedNewest}, func(s *frame.Supply) { done(f.openFinal(c, s.Bytes, 0)) })
 }
 
-// Next is like Newest, for the first receipt that the source keeps above an index. The entries up to there fit in one fetch.
-func (f *Fetcher) Next(from Source, c *charter.Checker, after uint64, done func(*epoch.Final)) {
-	f.ask(from, frame.Want{Need: frame.NeedNext, After: after}, func(s *frame.Supply) { done(f.openFinal(c, s, after)) })
+// Next is like Newest, for the first receipts that the source keeps above an index, as far as the first that reaches another.
+// done gets them in order. The entries from one to the next fit in one fetch. A source may give only the first, as earlier releases do.
+func (f *Fetcher) Next(from Source, c *charter.Checker, after, through uint64, done func([]*epoch.Final)) {
+	f.ask(from, frame.Want{Need: frame.NeedNext, After: after, To: reference.Point{Index: through}}, func(s *frame.Supply) {
+		var finals []*epoch.Final
+		for r := wire.NewReader(s.Bytes); len(r.Rest()) > 0 && len(finals) < MostReceipts; {
+			rest := r.Rest()
+			new(epoch.Final).Read(r) // to find where it ends
+			final := f.openFinal(c, rest[:len(rest)-len(r.Rest())], after)
+			if final == nil {
+				break
+			}
+			finals, after = append(finals, final), final.Vouches[0].Point.Index
+		}
+		done(finals)
+	})
 }
 
-func (f *Fetcher) openFinal(c *charter.Checker, s *frame.Supply, after uint64) *epoch.Final {
-	final, err := ranking.OpenFinal(c, s.Bytes)
+func (f *Fetcher) openFinal(c *charter.Checker, encoded []byte, after uint64) *epoch.Final {
+	final, err := ranking.OpenFinal(c, encoded)
 	if err != nil || final.Epoch.Shard != f.shard || final.Vouches[0].Point.Index <= after {
 		return nil
 	}
@@ -264,7 +280,7 @@ func (w *walk) take(s *frame.Supply) {
 		}
 		w.add(e)
 	}
-	isShort := w.To.Index > after && w.bytes-had < portion
+	isShort := w.To.Index > after && w.bytes-had < Portion
 	if !w.isOver() && (isShort || w.bytes+w.fetcher.pool.held[w.from.Server] > MaxBytes) {
 		if !isShort && w.from.Stamped != nil {
 			w.from.Stamped(0)

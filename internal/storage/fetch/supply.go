@@ -18,8 +18,7 @@ func Supply(c *store.Copy, w *frame.Want) *frame.Supply {
 	case frame.NeedNewest:
 		s.Bytes = c.Final().Proof
 	case frame.NeedNext:
-		next, _ := c.FinalAfter(w.After)
-		s.Bytes = next.Proof
+		s.Bytes = receiptsAfter(c, w.After, w.To.Index)
 	case frame.NeedRecords:
 		s.Bytes = c.Supply(w.Bytes)
 	case frame.NeedEntries:
@@ -51,8 +50,22 @@ func SupplyFrom(shadow *store.Shadow, w *frame.Want) (s *frame.Supply) {
 	return s
 }
 
+// receiptsAfter returns the first receipt above an index, and then the next ones until one reaches another index.
+func receiptsAfter(c *store.Copy, after, through uint64) (encoded []byte) {
+	for range MostReceipts {
+		next, ok := c.FinalAfter(after)
+		if !ok {
+			break
+		}
+		if encoded, after = append(encoded, next.Proof...), next.Index; after >= through {
+			break
+		}
+	}
+	return encoded
+}
+
 func entriesTo(c *store.Copy, to reference.Point, after uint64) (entries []*reference.Entry) {
-	for bytes := 0; to.Index > after && bytes < portion; {
+	for bytes := 0; to.Index > after && bytes < Portion; {
 		e := c.Find(to)
 		if e == nil {
 			break

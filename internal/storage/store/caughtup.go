@@ -8,7 +8,7 @@ import (
 // mostCaughtUp bounds each half of a [caughtUp], to about 7 MB.
 const mostCaughtUp = 50_000
 
-// caughtUp has the results of the last entries that a server has run without vouching for them. Clients and peers soon ask whether they were told the same.
+// caughtUp has the results of the last entries that a server has run late, and so has not vouched for at once. Clients and peers soon ask whether they were told the same.
 type caughtUp struct {
 	newer, older map[wire.Hash]results // by the ledger's hash
 }

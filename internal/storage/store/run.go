@@ -81,7 +81,7 @@ func (c *Copy) Run() *reference.Outcome {
 	if c.ran = o.Point; row.StepBytes() > 0 || c.machine.Charter() != terms {
 		c.plainFrom = o.Point.Index
 	}
-	if row.note == (Note{}) || o.Point.Index <= c.final.Index {
+	if row.note == (Note{}) || o.Point.Index <= c.final.Index || o.Point != c.Head() {
 		c.store.caughtUp.note(o)
 	}
 	c.noteEdits(o)
