@@ -217,15 +217,19 @@ func (f *filler) fetchNext(now time.Duration) {
 	}
 	after, to, hasGap := m.copy.Gap()
 	mayFill := hasGap && m.copy.Final().Checkpoint.Index > after.Index && !f.isUnproven()
+	needsFill := mayFill && (after.Index == 0 || f.misses >= missesBeforeFill)
 	switch {
 	case hasGap && f.hasCaughtUp() && f.misses == 0:
 		f.bridge(f.source(true), after, to)
 	case !m.isSeated() && now >= f.followAt && (!hasGap || f.hasMissed && !m.cannotProve()): // each receipt would leave one more gap
 		f.follow()
-	case !m.srv.Fetches.HasRoom(now) || !m.copy.MayFetch():
+	case !m.copy.MayFetch():
+	case hasGap && !needsFill && !m.copy.IsFilling() && m.srv.Fetches.HasRoomForEntries(now):
+		f.bridge(f.source(false), after, to)
+	case !m.srv.Fetches.HasRoom(now):
 	case m.copy.IsFilling() && !f.isUnproven(): // it may have begun before the server knew of this era
 		f.fill()
-	case mayFill && !m.copy.IsFilling() && (after.Index == 0 || f.misses >= missesBeforeFill):
+	case needsFill && !m.copy.IsFilling():
 		f.misses, f.vain, f.turn, f.hasVersions = 0, 0, 0, false
 		m.copy.FillTo(m.copy.Final())
 		f.fill()

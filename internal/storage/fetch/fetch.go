@@ -94,6 +94,9 @@ func (f *Fetcher) release() {
 	if f.IsBusy() && !f.source.Urgent {
 		f.pool.open--
 	}
+	if f.HasKept() {
+		f.pool.kept -= frame.Size(f.kept)
+	}
 	f.pool.held[f.source.Server] -= f.held
 	f.then, f.kept, f.held, f.entries = nil, nil, 0, nil
 }
@@ -126,13 +129,13 @@ func (f *Fetcher) awaits(from charter.ID, s *frame.Supply) bool {
 
 // Keep holds an answer until the server has time for it, if it is awaited, large and not urgent. It reports whether it does.
 func (f *Fetcher) Keep(from charter.ID, s *frame.Supply) bool {
-	if !f.awaits(from, s) || f.source.Urgent || frame.Size(s) < largeAnswer {
+	if !f.awaits(from, s) || f.source.Urgent || frame.Size(s) < largeAnswer || f.pool.kept >= mostKept {
 		return false
 	}
 	if !f.HasKept() {
 		f.pool.note(&f.asking, f.host.Now(), s)
+		f.kept, f.pool.kept = s, f.pool.kept+frame.Size(s)
 	}
-	f.kept = s
 	return true
 }
 
