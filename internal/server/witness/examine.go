@@ -88,6 +88,9 @@ func (w *Witness) examine(l lane, q *inquiry) {
 	if c.Has(v.Point) && !hasRival && (!v.HasResults() || own != nil && !v.Contradicts(own)) {
 		return
 	}
+	if c.Has(v.Point) && !hasRival && !q.mayChallenge && c.Ran().Index == 0 {
+		return // a stand-in has nothing to hold the results against
+	}
 	others := w.othersBy(c, r, v)
 	if p := w.forkOf(c, q, others); p != nil {
 		w.submit(p, nil)

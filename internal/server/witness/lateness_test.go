@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -90,5 +91,37 @@ func TestEveryAnswerFromADroppedLedgerIsJudged(t *testing.T) {
 	}
 	if judged != entries*answersOfEach || len(challenges) > 2*entries {
 		t.Errorf("%d answers are judged, with %d challenges", judged, len(challenges))
+	}
+}
+
+// A stand-in has vouched for these entries without results, and has run them once it had the records.
+func TestAVouchForAnEntryThatWasRunLateIsNotReplayed(t *testing.T) {
+	r := newRig(t)
+	r.grow(50)
+	first := r.shard.Run(r.last.Point, 1)
+	for _, o := range []*reference.Outcome{first, r.shard.Run(first.Point, 1)} {
+		r.copy.Append(r.shard.Find(o.Point), store.Note{Heard: 1, Said: 1})
+	}
+	r.copy.Run()
+	r.copy.Run()
+	r.Sighted(peerOf(r.honest), r.keptSighting(r.shard.Vouch(first)))
+	if r.Tick(); len(r.jobs) > 0 || len(sentOf[*frame.Judged](r)) != 1 {
+		t.Errorf("it has begun %d jobs, and has sent %d verdicts", len(r.jobs), len(sentOf[*frame.Judged](r)))
+	}
+}
+
+// Followers show each other their leader's vouches every second. A stand-in searched its log for each, four times.
+func TestAStandInLooksOnceAtAVouchForItsOwnLedger(t *testing.T) {
+	r := newRig(t)
+	skipped := r.shard.Run(reference.Point{}, 1)
+	taken := r.shard.Run(skipped.Point, 1)
+	r.copy.Skip(skipped.Point)
+	r.copy.Append(r.shard.Find(taken.Point), store.Note{})
+	v := r.shard.Vouch(taken)
+	r.Sighted(transport.Peer{Member: r.shard.Members[1].Server}, &frame.Sightings{Statements: []frame.Sighting{{Said: &v, By: r.rogue.Say(&v)}}})
+	r.Tick()
+	reads := r.reads
+	if r.wait(5 * time.Second); r.reads > reads {
+		t.Errorf("it has read the disk %d times more", r.reads-reads)
 	}
 }
