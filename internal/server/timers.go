@@ -78,3 +78,6 @@ const (
 
 // mostTicked bounds the shards that are ticked at once. Thousands that all complain in one batch would make this server seem dead too.
 const mostTicked = 384
+
+// About mostRestless of the restless shards are ticked at once, but for news of a peer and at a beat.
+const mostRestless = 32
