@@ -17,6 +17,7 @@ type Peers struct {
 	byID         map[charter.ID]*Peer
 	exposed      []charter.ID
 	ticked, woke time.Duration
+	heldUpTo     time.Duration                // the last tick that came [heldUp] late
 	pauses       [pausesExcused]time.Duration // when the last ones ended, newest first
 	usual        time.Duration                // the median delay from an entry to a vouch
 	stall        time.Duration                // the longest recent wait that two firms have each caused
@@ -93,6 +94,9 @@ func (ps *Peers) Wake(now time.Duration) { ps.woke, ps.pauses = now, [pausesExcu
 func (ps *Peers) Tick(now time.Duration) {
 	passed := now - ps.ticked
 	ps.late = max(faded(ps.late, passed, lateLasts), min(passed, leastTimeout))
+	if passed > heldUp {
+		ps.heldUpTo = now
+	}
 	ps.change = faded(ps.change, min(passed, pause), changeLasts)
 	if ps.ticked = now; passed > pause {
 		copy(ps.pauses[1:], ps.pauses[:])
@@ -130,7 +134,12 @@ func faded(d, passed, lasts time.Duration) time.Duration {
 }
 
 // HasPaused reports whether this server has itself been held up in the last few seconds, for long enough that all others seemed late.
-func (ps *Peers) HasPaused() bool { return ps.late > leastLate+PingEvery/2 }
+func (ps *Peers) HasPaused() bool { return ps.late > heldUp }
+
+// wasHeldUpSince reports whether that has happened since some time.
+func (ps *Peers) wasHeldUpSince(since, now time.Duration) bool {
+	return ps.heldUpTo > since || now-ps.ticked > heldUp
+}
 
 // HasNews reports whether the last Tick found that some server has come or gone, is leaving, exposed or late, or lacks the time.
 func (ps *Peers) HasNews() bool { return ps.hasNews }
@@ -200,7 +209,7 @@ func (p *Peer) PingsSeldom() { p.respite = SeldomEvery - PingEvery }
 
 // Synced notes the number of the newest seal that it says it has synced, and how long it says that a sync takes.
 func (p *Peer) Synced(now time.Duration, seal uint64, takes time.Duration) {
-	p.Admits(now, takes)
+	p.admits(now, takes, slowSync)
 	if seal != p.seal {
 		p.seal, p.sealedAt = seal, now
 	}

@@ -17,12 +17,39 @@ type stalls struct {
 	late     time.Duration // the most by which a recent ping was late, which includes this server's own pauses
 	admitted time.Duration // the longest recent stall by its own word
 	sum      time.Duration // [stallCounts] for each, less the time since
-	quietTo  time.Duration // until then its word is taken to be of a stall that has been counted
+	counted  told          // the last stall in that sum
 	mean     time.Duration // of the greater of late and admitted, over about [meanLasts]
 	often    time.Duration // [stallCounts] for each delay that was more than jitter, which fades over about [meanLasts]
-	toldTo   time.Duration // as quietTo, for those delays
+	delayed  told          // the last of those delays
 	common   time.Duration // the sum that is common
 	isWorse  bool          // it has been far later than is common, or late far more often
+}
+
+// A sign is how a stall shows. One stall may show in all three ways.
+type sign uint8
+
+const (
+	latePing   sign = iota
+	slowSync        // which pings tell of for a while
+	stoodStill      // which only the next round of pings tells of
+)
+
+// told keeps a stall that has been counted from counting again, when the server admits it. It has until when that may be, by each sign.
+type told struct{ syncTo, stillTo time.Duration }
+
+func (t *told) note(now time.Duration, by sign) {
+	if t.syncTo = now + admitsWithin; by != stoodStill {
+		t.stillTo = t.syncTo
+	}
+}
+
+// takeWord reports whether a server's word tells of another stall.
+func (t *told) takeWord(now time.Duration, by sign) (isAnother bool) {
+	if by == slowSync {
+		return now >= t.syncTo
+	}
+	isAnother, t.stillTo = now >= t.stillTo, 0
+	return isAnother
 }
 
 // isJitter reports whether a delay is one that a calm union has too. Those delay no verdict.
@@ -48,7 +75,8 @@ func (ps *Peers) compareStalls() {
 	for _, p := range ps.all {
 		s := &p.stalls
 		s.common = sums.reachedBy(ps.overAThird(), p)
-		meanBar, oftenBar := timesLate*means.reachedBy(alike, p), timesLate*oftens.reachedBy(alike, p)+byChance*stallCounts
+		often := oftens.reachedBy(alike, p)
+		meanBar, oftenBar := timesLate*means.reachedBy(alike, p), max(timesLate*often, often+byChance*stallCounts)
 		if p.Stutters() {
 			meanBar, oftenBar = meanBar/2, oftenBar/2
 		}
@@ -57,38 +85,45 @@ func (ps *Peers) compareStalls() {
 }
 
 // wasDelayed notes a delay, whether or not that stands out. It counts so many times.
-func (s *stalls) wasDelayed(now, by time.Duration, times int) {
-	if !isJitter(by) {
-		s.often, s.toldTo = s.often+time.Duration(times)*stallCounts, now+admitsWithin
-	}
+func (s *stalls) wasDelayed(now time.Duration, by sign, times int) {
+	s.often += time.Duration(times) * stallCounts
+	s.delayed.note(now, by)
 }
 
-func (s *stalls) count(now time.Duration) {
-	s.sum, s.quietTo = min(s.sum+stallCounts, mostStalls), now+admitsWithin
+func (s *stalls) count(now time.Duration, by sign) {
+	s.sum = min(s.sum+stallCounts, mostStalls)
+	s.counted.note(now, by)
 }
 
 // pingWasLate counts no stall while this server is held up too, as every ping then seems late.
 func (p *Peer) pingWasLate(now, by time.Duration) {
 	if !p.peers.HasPaused() && p.peers.Waited(p.heard, now) > 0 && p.standsOut(by, func(q *Peer) time.Duration { return max(q.stalls.late, q.stalls.admitted) }) {
-		p.stalls.count(now)
+		p.stalls.count(now, latePing)
 	}
 	times := 1
 	if by < PingEvery { // seldom pings miss most short delays, and nobody admits those
 		times += int(p.respite / PingEvery)
 	}
-	p.stalls.wasDelayed(now, by, times)
+	if !isJitter(by) && !p.peers.wasHeldUpSince(p.heard, now) { // or each stall of its own would count against all, and excuse a slow one
+		p.stalls.wasDelayed(now, latePing, times)
+	}
 	p.stalls.late = max(p.stalls.late, min(by, leastTimeout))
 }
 
-// Admits notes its word that a sync has taken so long, or that it has stood still for so long since its last round of pings.
-func (p *Peer) Admits(now, stall time.Duration) {
-	if now >= p.stalls.quietTo && p.standsOut(stall, func(q *Peer) time.Duration { return q.stalls.admitted }) {
-		p.stalls.count(now)
+// Admits notes its word that it has stood still for so long since its last round of pings.
+func (p *Peer) Admits(now, stall time.Duration) { p.admits(now, stall, stoodStill) }
+
+func (p *Peer) admits(now, stall time.Duration, by sign) {
+	s := &p.stalls
+	if !isJitter(stall) {
+		if s.counted.takeWord(now, by) && p.standsOut(stall, func(q *Peer) time.Duration { return q.stalls.admitted }) {
+			s.count(now, by)
+		}
+		if s.delayed.takeWord(now, by) {
+			s.wasDelayed(now, by, 1)
+		}
 	}
-	if now >= p.stalls.toldTo {
-		p.stalls.wasDelayed(now, stall, 1)
-	}
-	p.stalls.admitted = max(p.stalls.admitted, min(stall, leastTimeout))
+	s.admitted = max(s.admitted, min(stall, leastTimeout))
 }
 
 // ChangeTook notes for how long a shard was stopped until the council had certified its next epoch.

@@ -47,8 +47,8 @@ const (
 	// Stalls are a ground only against a server that has been timesLate as late as is common, on average over about meanLasts.
 	// It takes leastAlike servers to make that common. With two, one that has just recovered would excuse the next in a small union.
 	meanLasts, leastAlike = 15 * time.Second, 3
-	// Or against one that has been late timesLate as often in that time, and byChance times more, since small counts prove little.
-	byChance = 2
+	// Or against one that has been late timesLate as often in that time, and byChance times more at least, since small counts prove little.
+	byChance = 4
 	// A stall takes stallCounts to drain away, and all together mostStalls (journal/slow-machines.md).
 	stallCounts, mostStalls = 4 * time.Second, 13 * time.Second
 	// A delay is no stall unless stallsInChange of them take as long as a change of epoch. That is an average of
@@ -58,6 +58,8 @@ const (
 	// A server's pings tell of a stall for up to admitsWithin.
 	admitsWithin = 900 * time.Millisecond
 
+	// With its ticks further apart than this, a server finds all pings late.
+	heldUp = leastLate + PingEvery/2
 	// A server whose ticks are further apart than this was paused, and its absence is no evidence against others.
 	pause = 250 * time.Millisecond
 	// pausesExcused is how many of those may restart one wait. They take five seconds or more, so a server that is merely busy seldom has them all.
