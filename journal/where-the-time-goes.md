@@ -23,6 +23,11 @@ The last build left two, since the union's time and the disk's format are both n
 7. **Does a power cut lose a write, or a wrong clock give a wrong answer?** Eight machines of one core, and one for the check, are enough.
 8. **Do 1,000 servers and 10,000 shards lose 300, prove a fork meanwhile, and settle?** Idle, they nearly fill one machine, so that takes 100 of two cores, and eight for the councillors.
 
+Those machines were full before any fault, so that run left the question open. Since then common stalls move no seats, and late checks and challenges no longer multiply.
+
+9. **Do they settle on machines with room to work?** Within 30 s of the return, every shard should serve and every honest server be trusted. A hundred servers fill six cores of one machine, so that cannot tell.
+   Ten servers filled two cores, so the smallest cluster is 100 machines of four, eight more for the councillors, and four for the load. [The answer](settling.md#a-thousand-servers).
+
 ## The machines, and the limit
 
 They are virtual, and their network is a tunnel that costs each machine more than its servers do. Hosts withheld 3 to 5% of the median machine's time, 15 to 20% at the ninth decile, and up to 70%. So no p99 here is what calm machines would give.
