@@ -533,7 +533,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-h1660-founding-under-unknown-rules.md](bug-h1660-founding-under-unknown-rules.md): a firm could sign a founding charter whose rules its program lacks.
 - [bug-h1680-a-slow-read-refuses-a-comparison.md](bug-h1680-a-slow-read-refuses-a-comparison.md): a read that met a failover refused a comparison of values.
 - [bug-h1280-an-outage-that-all-look-into.md](bug-h1280-an-outage-that-all-look-into.md): in a large union, an outage had every server call every other.
-- [bug-h1286-h1287-no-room-at-the-full-shape.md](bug-h1286-h1287-no-room-at-the-full-shape.md): the second is open; a gateway that falls behind, and a firm's slow return, with 240 servers on full machines.
+- [bug-h1286-h1287-no-room-at-the-full-shape.md](bug-h1286-h1287-no-room-at-the-full-shape.md): a gateway that falls behind, and a firm's slow return, with 240 servers on full machines.
 - [bug-h1285-the-log-behind-a-thousand-servers.md](bug-h1285-the-log-behind-a-thousand-servers.md): each step of the council's log waited for a lock behind every server's frame.
 - [bug-h1284-polls-that-bury-a-councillor.md](bug-h1284-polls-that-bury-a-councillor.md): the later a councillor was, the more often gateways had it send the same epochs.
 - [bug-h1283-every-candidate-down.md](bug-h1283-every-candidate-down.md): a shard with two live members waited, as all its spare candidates were down.

@@ -28,7 +28,7 @@ The host's load average was 50 to 70, and other tests shared the cores. So the c
 
 **Cost and limits.**
 
-- Beside rare stalls the verdict takes about 4 s, where ead48d02 took 2.
+- Beside rare stalls the verdict took about 4 s, where ead48d02 took 2. That is mended below.
 - Two slow servers in a union of four are now both judged slow. That cannot be told from one slow server and one liar.
 - Two firms can still excuse a server, and one of them may be its own, through another server. A server that watches only two others still takes one's word.
 - If some server stalls for 0.4 s every 1.7 s, stalls of 120 ms do not always stand out. In a model of the pings, that is so with the older rule too.
@@ -36,3 +36,18 @@ The host's load average was 50 to 70, and other tests shared the cores. So the c
 **What failed.** A server that pings seldom shows a fifth of its short delays. Counting each of its late pings five times made the verdict take 9.6 s, twice, since long stalls are seen anyway. Weighing delays by their length as well made it 20.5 s. Now only its delays under 100 ms count five times. That is a precaution: without it the verdict took 4.1 s, and no test fails.
 
 **Tests.** `TestAServerThatKeepsStallingStuttersSoonBesideLoneStallsAndLies` fails without the mend, in all six cases. `TestAServerIsNotWorseForPingingMoreOften` guards the other side. Its servers admit their stalls, as real ones do. In a first draft they did not, and those that ping often stuttered for up to 9% of the time, with or without the mend.
+
+## Within three seconds
+
+The promise is one to three seconds. We played the same stalls on whole simulated servers, from eight moments, and printed the sums. Each row adds to those above it.
+
+| Change | Alone, s | Beside rare stalls, s |
+|---|---|---|
+| None | 2.6 to 3.1 | 3.0 to 4.1 |
+| Each round's word that a server has stood still counts. Only one in 0.9 s did, so that a slow sync would not count twice | 1.4 to 1.9 | 3.0 to 4.1 |
+| A ping that is late because the judge itself stood still is no delay. Each such stall had counted against all, which raised what is common | | 2.1 to 3.2 |
+| It takes three times as many delays as is common, or four more if that is more. It took three times as many and two more | | 1.8 to 2.6, from 25 moments |
+
+**Cost.** In the model of servers that all stall alike, one of 640 stuttered for 1% of the time, where none had.
+
+**Test.** `TestASlowServerGoesWithinThreeSecondsBesideOthersStalls` fails without these, at seven moments of eight.

@@ -1,6 +1,6 @@
 # Calls went on failing after three firms had returned
 
-> **Current.** Mended in part. The script passed three runs of four, and fails on a machine that is full as a whole.
+> **Current.** Mended in part. On 32 cores calls still fail for 14 to 25 s: see [settling.md](../settling.md), which has the later mends and their figures.
 
 **Found by** an independent, model-run test, with the script `three-firms-return`.
 
@@ -12,3 +12,4 @@
 
 **Tests.** `TestLateHandInsAreRepeatedSeldomButAll`, `TestADoubtWaitsForAJudgeThatIsOnlyBusy`, `TestAnOverdueAnswerStillEndsADoubt`, `TestATrueVouchIsComparedAndNotReplayed` and `TestDoubtsAreAnsweredThoughReplaysHaveUsedUpTheirShare`.
 `TestShardsGoHomeTogetherAndHoldUpNoWriteForLong` replaces `TestShardsGoHomeAFewAtATime`, which demanded the turns. It checks what those were for: no write may wait a second.
+The later mends have `TestManyRestlessShardsTakeTurns`, `TestNoReportIsRepeatedSoonerThanPeersAnswer`, `TestAVouchForAnEntryThatWasRunLateIsNotReplayed` and `TestAStandInLooksOnceAtAVouchForItsOwnLedger`.
