@@ -98,6 +98,7 @@ so `TestNoCloserHasAnInheritedWatermarkWaived` is new. All three are now plants.
 | `TestEachLieThatIsHandedInIsProven` | It plays a case again, at most three times, if the proof rests on a successor that the server has truly signed | Each try must still end in a proof, and the last in one of the right type. After a forced change of epoch, `another ledger` gave a `LateVouch` in two runs of four. The failure that was reported has no log, so this is only its likely cause |
 
 `rehearse upgrade` still starts from 63a61d31, so no test in CI runs this program beside ead48d02. That was rehearsed three times by hand under payments, once with kills, and with firms going back. Nothing was lost, torn or paid twice.
+`rehearse upgrade` starts from 63a61d31. `rehearse rolling` runs this program beside ead48d02, under payments, with a refill and a firm that goes back.
 
 **The model of a key** in the oracle has learnt salvage's new condition, `Untouched`. A put with it may succeed only if the key is absent, and may always conflict. No other condition changed.
 

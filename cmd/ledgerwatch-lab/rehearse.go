@@ -13,6 +13,7 @@ import (
 
 var procedures = map[string]func(context.Context, rehearse.Options) error{
 	"upgrade": rehearse.Upgrade,
+	"rolling": rehearse.Rolling,
 	"restore": rehearse.Restore,
 	"recover": rehearse.Recover,
 	"migrate": rehearse.Migrate,

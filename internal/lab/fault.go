@@ -60,6 +60,19 @@ func (u *Union) Start(server string) error {
 	})
 }
 
+// RestartOn stops a process as an operator would, and starts it from another `ledgerwatch` from now on.
+func (u *Union) RestartOn(name, program string) error {
+	err := u.faultOn(name, func(n *node) error {
+		n.run.stop()
+		n.command[0] = program
+		return u.setPaused(n, false)
+	})
+	if err != nil {
+		return err
+	}
+	return u.Start(name)
+}
+
 // KillAll is Kill for many servers.
 func (u *Union) KillAll(servers []string) error { return each(servers, u.Kill) }
 

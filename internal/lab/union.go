@@ -31,6 +31,8 @@ type Config struct {
 	Rogues []string
 	// Absent are firms whose processes are not started, and which sign nothing. [Union.Start] brings each process back.
 	Absent []string
+	// Program, if set, is the `ledgerwatch` that the honest processes run at first, such as an earlier release's.
+	Program string
 	// GatewayFlags are added to each gateway's command.
 	GatewayFlags []string
 	// Procs is each server's and gateway's GOMAXPROCS. The default shares out this machine.

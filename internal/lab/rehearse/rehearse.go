@@ -19,6 +19,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/lab"
+	"quayside.example/ledgerwatch/internal/lab/bank"
 	"quayside.example/ledgerwatch/internal/lab/chaos"
 )
 
@@ -36,6 +37,15 @@ type Options struct {
 	Out io.Writer
 	// Previous is a directory with the programs to upgrade from. If it is empty they are built from the source.
 	Previous string
+}
+
+// programsOf returns the directory of the programs to upgrade from, which are a commit's unless the options name others.
+func (o Options) programsOf(ctx context.Context, commit string) (string, error) {
+	dir, err := filepath.Abs(cmp.Or(o.Previous, filepath.Join(o.Dir, "bin", "previous")))
+	if err == nil && o.Previous == "" {
+		err = lab.BuildCommit(ctx, commit, "./cmd/...", dir)
+	}
+	return dir, err
 }
 
 // A rehearsal is a union under load, and its operators.
@@ -74,7 +84,9 @@ func (r *rehearsal) play(ctx context.Context, cfg lab.Config, steps []step) (err
 
 // up starts the union, and gives each firm its key and its own copy of the charter.
 func (r *rehearsal) up(ctx context.Context, cfg lab.Config) (err error) {
+	rules := cfg.Rules
 	cfg.Dir, cfg.Terms, cfg.Procs = r.Dir, terms, 2
+	cfg.Rules = rules
 	if r.Union, err = lab.Up(ctx, cfg); err != nil {
 		return err
 	}
@@ -153,6 +165,14 @@ func (r *rehearsal) judge(ctx context.Context) error {
 	r.say("\nAll %d calls were answered, 99%% within %v. The history is linearizable, no write is lost, and every honest server is trusted.",
 		len(calls.Operations), report.P99.Round(time.Millisecond))
 	return nil
+}
+
+func (r *rehearsal) audit(ctx context.Context, b *bank.Bank, g lab.Gateway) error {
+	made, err := b.Audit(ctx, g)
+	if err == nil {
+		r.say("   %d of %d payments were made. None is lost, torn or paid twice.", made, len(b.Payments))
+	}
+	return err
 }
 
 func (r *rehearsal) say(format string, args ...any) { fmt.Fprintf(r.Out, format+"\n", args...) }

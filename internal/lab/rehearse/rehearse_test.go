@@ -17,6 +17,7 @@ func play(t *testing.T, procedure func(context.Context, rehearse.Options) error)
 }
 
 func TestLongUpgrade(t *testing.T) { play(t, rehearse.Upgrade) }
+func TestLongRolling(t *testing.T) { play(t, rehearse.Rolling) }
 func TestLongRestore(t *testing.T) { play(t, rehearse.Restore) }
 func TestLongRecover(t *testing.T) { play(t, rehearse.Recover) }
 func TestLongMigrate(t *testing.T) { play(t, rehearse.Migrate) }

@@ -45,10 +45,7 @@ type upgrade struct {
 // Upgrade takes a union that is killed amid payments from the previous program to this one, with one firm absent.
 func Upgrade(ctx context.Context, o Options) (err error) {
 	u := &upgrade{rehearsal: rehearsal{Options: o}, oldFiles: map[string]int{}}
-	if u.previous, err = filepath.Abs(cmp.Or(o.Previous, filepath.Join(o.Dir, "bin", "previous"))); err == nil && o.Previous == "" {
-		err = lab.BuildCommit(ctx, previousCommit, "./cmd/...", u.previous)
-	}
-	if err != nil {
+	if u.previous, err = o.programsOf(ctx, previousCommit); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, u.close()) }()
@@ -180,15 +177,7 @@ func (u *upgrade) goBack(ctx context.Context) (err error) {
 	if u.old, err = lab.UpReleased(ctx, u.previous, u.Dir, "--procs", "2"); err != nil {
 		return err
 	}
-	return u.audit(ctx, u.old.Manifest.Gateways[0])
-}
-
-func (u *upgrade) audit(ctx context.Context, g lab.Gateway) error {
-	made, err := u.bank.Audit(ctx, g)
-	if err == nil {
-		u.say("   %d of %d payments were made. None is lost, torn or paid twice.", made, len(u.bank.Payments))
-	}
-	return err
+	return u.audit(ctx, &u.bank, u.old.Manifest.Gateways[0])
 }
 
 func (u *upgrade) switchRules(ctx context.Context) error {
@@ -201,7 +190,7 @@ func (u *upgrade) switchRules(ctx context.Context) error {
 	if err := u.AwaitUpgraded(ctx); err != nil {
 		return err
 	}
-	if err := u.audit(ctx, u.Manifest().Gateways[0]); err != nil {
+	if err := u.audit(ctx, &u.bank, u.Manifest().Gateways[0]); err != nil {
 		return err
 	}
 	u.say("   Every record was read %v after the proposal.", time.Since(began).Round(100*time.Millisecond))
@@ -214,7 +203,7 @@ func (u *upgrade) settle(ctx context.Context) error {
 	if err := u.bank.Repeat(ctx, gateways); err != nil {
 		return err
 	}
-	return u.audit(ctx, gateways[len(gateways)-1])
+	return u.audit(ctx, &u.bank, gateways[len(gateways)-1])
 }
 
 func (u *upgrade) verifyOld(ctx context.Context) error {

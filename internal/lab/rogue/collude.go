@@ -56,7 +56,7 @@ func (r *Rogue) collude(suits func(answer) bool) conduct {
 	}
 	return conduct{
 		answer: func(a answer) bool {
-			if r.now() < readyAt || a.call == nil || a.vouches[0].NeedsNonce || !suits(a) || !changeValue(&a) {
+			if r.now() < readyAt || a.call == nil || !suits(a) || !changeValue(&a) {
 				return false
 			}
 			vouches := *a.vouches

@@ -22,12 +22,14 @@ var debt, large, truth = []byte("debt"), []byte("large"), "f2 owes f3 EUR 100"
 type plot struct {
 	*labtest.Scene
 	client *client.Client
+
+	isUndated bool // its gets are read directly if they can be, and otherwise in entries that need no sync
 }
 
 func newPlot(t *testing.T, order string, withStandIn bool) *plot {
 	takeTurn(t)
 	p := &plot{Scene: labtest.Stage(t, lab.Config{Terms: lab.Terms{Firms: firms, Servers: firms, Shards: 1, Clients: firms}, Rogues: colluders, Procs: 2})}
-	p.client = p.Client("c4")
+	p.client, p.isUndated = p.Client("c4"), true
 	if withStandIn {
 		p.Eventually("any stand-in of the first epoch to delete its copy", p.checkSparesAreEmpty)
 		// A server that is given a ledger from its first entry is full at once. These leave a checkpoint with a receipt to begin from.
@@ -57,8 +59,12 @@ func (p *plot) checkSparesAreEmpty() error {
 	return nil
 }
 
+func (p *plot) try(ctx context.Context, key []byte) (*client.Result, error) {
+	return p.client.Do(ctx, client.Op{Kind: client.Get, Key: key, Undated: p.isUndated})
+}
+
 func (p *plot) get(key []byte) *client.Result {
-	got, err := p.client.Get(labtest.Context(p), key)
+	got, err := p.try(labtest.Context(p), key)
 	p.Must(err)
 	return got
 }
@@ -76,10 +82,19 @@ func (p *plot) checkExposed() error {
 }
 
 func TestTheThirdMemberExposesTwoColluders(t *testing.T) {
-	p := newPlot(t, rogue.ColludeOften, false)
-	labtest.Background(t, func(ctx context.Context) error {
+	for name, isUndated := range map[string]bool{"dated": false, "undated": true} {
+		t.Run(name, func(t *testing.T) {
+			p := newPlot(t, rogue.ColludeOften, false)
+			p.isUndated = isUndated
+			p.readUntilBothAreExposed()
+		})
+	}
+}
+
+func (p *plot) readUntilBothAreExposed() {
+	labtest.Background(p, func(ctx context.Context) error {
 		for ctx.Err() == nil {
-			if got, err := p.client.Get(ctx, debt); err == nil && string(got.Value) != truth {
+			if got, err := p.try(ctx, debt); err == nil && string(got.Value) != truth {
 				return fmt.Errorf("a caller was told %q", got.Value)
 			}
 		}
@@ -118,7 +133,7 @@ func TestLongASpotCheckExposesTwoColludersBesideAStandIn(t *testing.T) {
 	labtest.Background(t, func(ctx context.Context) error {
 		for ctx.Err() == nil {
 			for _, key := range [][]byte{large, debt, debt, debt, debt} {
-				_, _ = p.client.Get(ctx, key) // the shard may stop once they are exposed
+				_, _ = p.try(ctx, key) // the shard may stop once they are exposed
 			}
 		}
 		return nil
