@@ -23,7 +23,7 @@ Independent, model-run tests of ead48d02 left leads on the council and on proofs
 | A rogue stops a shard at will, and names it as a decider. Which `recover` mends that stall? | Both known ways to stop one are mended, and none needs a `recover`. A shard that has stopped for other reasons is [K23](bugs/bug-k23-one-firm-slows-others.md) |
 | A leader pads a parcel, which its followers log whole | True, and no new power. Each statement must come with its entry, and the leader could as well send entries of a megabyte, which are kept as long. The threat model has that limit. By reading |
 | The rogue's stamp counts if an honest member has none | True, and no fix. Of two stamps the lower may be the rogue's, which would backdate a commit. The higher can only delay or abort a transaction on the rogue's own shard, as its silence can. A member that lacks the time is replaced. By reading |
-| A rogue holds a councillor's fetch of the table for 8 s | True, and open. Sources take turns, so it is once for each catching up, and the council waits only if it needs that councillor. By reading |
+| A rogue holds a councillor's fetch of the table for 8 s | **Mended** for up to 4,095 shards: only a full page restarts the wait, so the rogue gets 2 s, as by its silence (`TestAnEmptyPageOfTheTableRestartsNoWait`) |
 | One firm's word has a frozen copy emptied | True, and no fix. A lone survivor needs those servers as stand-ins, so two firms' word may never come. The salvage file then takes the whole copy, so no write is lost. By reading |
 | A repeat's receipt says that it repeats a transaction which committed, where the payer made that another | True, and open. It also says that this one did nothing itself, and shows no write. The digest of the body is keyed by the idempotency key, which the shard never sees. By reading |
 | A member raises a lifted fence again | True, and open. It lasts only to the end that its client has signed, as if that had died, and a leader can get the same by dropping the lift. To keep lifted fences would use up the firm's room for them. By reading |

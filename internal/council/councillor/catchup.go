@@ -194,7 +194,9 @@ func (n *Node) takePage(f *frame.TablePage) error {
 	}
 	n.fetch.through = f.Rows.Height
 	// Rows may change while they are fetched, but not for ever faster than they come.
-	if n.fetch.pages++; n.fetch.through < s.height && n.fetch.pages < 4+2*len(n.table.rows)/BlockRows {
+	// Only a full page has another after it, or a rogue could restart the wait with empty ones.
+	isFull := len(f.Rows.Epochs) >= BlockRows
+	if n.fetch.pages++; n.fetch.through < s.height && isFull && n.fetch.pages < 4+2*len(n.table.rows)/BlockRows {
 		n.askForPage()
 		return nil
 	}
