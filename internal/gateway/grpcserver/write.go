@@ -40,6 +40,8 @@ type writer struct {
 	encoder *hpack.Encoder
 	block   bytes.Buffer // headers for the next frame
 	encoded []byte       // scratch space
+
+	reason, escaped string // of the last error. In an overload it repeats, and must cost little
 }
 
 // write sends all that has gathered with one system call, until the connection ends.
@@ -184,7 +186,10 @@ func (c *conn) conclude(call *Call, err error) {
 	} else {
 		s := status.Convert(err)
 		c.header("grpc-status", strconv.Itoa(int(s.Code())))
-		c.header("grpc-message", escape(s.Message()))
+		if reason := s.Message(); reason != c.reason {
+			c.reason, c.escaped = reason, escape(reason)
+		}
+		c.header("grpc-message", c.escaped)
 		if s.Code() == codes.Unavailable {
 			c.header(OutcomeTrailer, "refused")
 		}
@@ -237,7 +242,7 @@ func needsEscape(c rune) bool { return c < ' ' || c > '~' || c == '%' }
 // escape writes a reason as gRPC's header demands.
 func escape(reason string) string {
 	reason = reason[:min(len(reason), maxReason)]
-	if !strings.ContainsFunc(reason, needsEscape) { // as a refusal for overload, which must cost little
+	if !strings.ContainsFunc(reason, needsEscape) {
 		return reason
 	}
 	var b strings.Builder
