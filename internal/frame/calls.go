@@ -287,7 +287,7 @@ type BusyReason uint8
 const (
 	// Full says that too much of the firm's waits there, or that the client is slow to read. Only this asks it to send less.
 	Full BusyReason = iota
-	// NotNow says that a rule keeps the request out for now, as one about the time, a quota or an upgrade does.
+	// NotNow says that a rule keeps the request out for now, as one about the time, a quota or an upgrade does. Of a direct read, it says that a sync is slow.
 	NotNow
 	// NotDirectly declines a direct read, which the ordered path may answer.
 	NotDirectly

@@ -37,3 +37,17 @@ func TestAGetPassesOverNoWriteThatItsLeaderHasDated(t *testing.T) {
 		})
 	}
 }
+
+func TestOneSlowSyncKeepsNoLaterGetFromBeingDirect(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.Wait(second / 2)
+		s.SetSyncTime(b, 100*time.Millisecond)
+		s.Call(alice, put("k", "new"), 5*second, func(*session.Result, error) {})
+		s.Wait(20 * time.Millisecond)
+		s.SetSyncTime(b, time.Millisecond)
+		if s.must(bob, get("k")).Direct {
+			s.Fatalf("the get has not met the slow sync")
+		}
+		s.expectDirect(bob, "k", "new")
+	})
+}
