@@ -194,7 +194,8 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [steps-of-a-change.md](steps-of-a-change.md): what a change of epoch and a firm's return wait for, and H1500, in which a slow machine cost the wrong server its seat.
 - [failover-under-load.md](failover-under-load.md): statuses, small fetches and a trickle of epochs made a failover feed on itself.
 - [one-window.md](one-window.md): one rule for how much clients and leaders have under way, and for fair shares.
-- [one-bound.md](one-bound.md): a bound on the sum of a client's windows, the trials that failed, and which older controllers are still needed.
+- [one-bound.md](one-bound.md): a bound on the sum of a client's windows, the trials that failed, and which older controllers are still needed. *Partly superseded.*
+- [whose-lateness.md](whose-lateness.md): a client compares a delay with its other answers before it acts; each older controller's trial, and verdicts on suspicions about clients.
 - [overload-is-demand.md](overload-is-demand.md): an overload is told by demand, and no longer by refusals; stalls need no excuses.
 - [one-scheduler.md](one-scheduler.md): one scheduler in each server, credit in replies, and scarce processors in the simulator.
 - [refusing-at-once.md](refusing-at-once.md): H1286; one rule for which calls may wait, at a shard and in a client that is short of processor time.

@@ -1,6 +1,6 @@
 # One bound on a client's calls
 
-> **Current.**
+> **Partly superseded** by [whose-lateness.md](whose-lateness.md): quick answers weigh more, and some of what is left here is mended.
 
 A gateway of a large union collapsed when [its link](bugs/bug-narrow-gateway-collapses.md) or [its processor](bugs/bug-starved-gateway-collapses.md) was full. At three times its capacity it served 1 to 9% of it, and did not recover.
 With 4 shards the same gateway did not collapse. [The window](one-window.md) of each trio of servers keeps a few places however late the answers are, and nothing bounded their sum.

@@ -23,4 +23,4 @@ These are three runs of each build, in turns, on a virtual machine with 32 cores
 
 The cost of a call is the same, within the spread. Both builds miss the p99 of 50 ms by far, and the runs differ too much to rank them.
 
-One thing is clearly worse: 3 to 10% of the gets now take the ordered path, against under 1%. The likely cause is [the wait for a dated write](bugs/bug-get-misses-an-earlier-put.md), which declines when a sync is slow. That was not traced, and no mend was timed by itself here.
+One thing is clearly worse: 3 to 10% of the gets now take the ordered path, against under 1%. The likely cause is [the wait for a dated write](bugs/bug-get-misses-an-earlier-put.md), which declines when a sync is slow. That was [traced later](bugs/bug-slow-sync-heats-a-key.md). No mend was timed by itself here.

@@ -11,8 +11,8 @@ import (
 // Each [Window] keeps a few places however late the answers are, and a client of a large union has hundreds of windows.
 // Together they can fill its own link or processor with seconds of work, and then no answer comes in time.
 //
-// Each answer says how many calls would have been answered in the target time, as it does to a window. The bound follows the median of that.
-// So it narrows only if most answers are late. The calls of a slow or stopped shard take no room from others, whose answers are quick beside them.
+// Each answer says how many calls would have been answered in the target time, as it does to a window. The bound follows the median of that,
+// with more weight on quick answers. So it narrows only if nearly all are late. The calls of a slow or stopped shard take no room from others, whose answers are quick beside them.
 //
 // Late answers need not mean a queue: every disk may be slow. If fewer calls are answered no sooner, the target is raised instead.
 type Bound struct {

@@ -358,7 +358,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Hangs and other broken promises (H)
 
-- [bug-late-shards-hold-up-quick-ones.md](bug-late-shards-hold-up-quick-ones.md): open; the client's bound takes a way of over 2 s for a queue.
+- [bug-late-shards-hold-up-quick-ones.md](bug-late-shards-hold-up-quick-ones.md): the client's bound took a way of over 2 s for a queue.
 - [bug-access-log-needs-to-read-its-folder.md](bug-access-log-needs-to-read-its-folder.md): a rotation stopped all writes, if the log's folder could not be listed.
 - [bug-time-to-live-jumps-the-queue.md](bug-time-to-live-jumps-the-queue.md): each `LeaseTimeToLive` was an urgent write.
 - [bug-txns-with-one-lease-go-one-by-one.md](bug-txns-with-one-lease-go-one-by-one.md): Txns that wrote nothing, or waited for a stopped shard, held up the others.
@@ -387,7 +387,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-neighbour-blocks-a-revoke.md](bug-neighbour-blocks-a-revoke.md): a caller could put its key with another's lease, which its holder then could not revoke.
 - [bug-lock-outlives-its-lost-lease.md](bug-lock-outlives-its-lost-lease.md): one full lease stopped the search for keys whose leases a restore had lost.
 - [bug-lock-fails-but-stays-held.md](bug-lock-fails-but-stays-held.md): a Txn committed before it had room for its listing, and left a lock with no holder.
-- [bug-narrow-link-stops-some-shards.md](bug-narrow-link-stops-some-shards.md): open; most answers are quick, so the client's bound stays open.
+- [bug-narrow-link-stops-some-shards.md](bug-narrow-link-stops-some-shards.md): an overdraft and copies on detours filled the link.
+- [bug-slow-sync-heats-a-key.md](bug-slow-sync-heats-a-key.md): one declined read sent the key's next gets by the ordered path.
 - [bug-narrow-gateway-collapses.md](bug-narrow-gateway-collapses.md): a gateway whose link was full served almost nothing.
 - [bug-starved-gateway-collapses.md](bug-starved-gateway-collapses.md): so did one that was short of processor time.
 - [bug-failover-fails-when-a-gateway-wakes.md](bug-failover-fails-when-a-gateway-wakes.md): a gateway that woke refused writes in words that no client repeats.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
@@ -172,4 +173,11 @@ func TestHalfOfTheProcessorsAnswerHalfOfTheCalls(t *testing.T) {
 
 func TestRefusalsArePromptInAMildOverload(t *testing.T) {
 	newScarce(t).floodAndRecover(scarceCapacity*2/3, 2).expectPromptRefusals(t)
+}
+
+func TestNoCallIsAdmittedOnlyToBeRefused(t *testing.T) {
+	knownbug.Open(t, "H3242", "a refusal took")
+	if worst := percentile(newScarce(t).floodAndRecover(scarceCapacity*2/3, 2).refused, 100); worst > 2*second {
+		t.Errorf("a refusal took %v", worst)
+	}
 }
