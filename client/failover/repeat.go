@@ -46,7 +46,10 @@ func repeatWrites(ctx context.Context, method string, request, reply any, conn *
 	ctx = metadata.AppendToOutgoingContext(ctx, RepeatsMetadata, "true")
 	var trailer metadata.MD
 	err := invoke(ctx, method, request, reply, conn, append(slices.Clip(options), grpc.Trailer(&trailer))...)
-	if given[idempotencyMetadata] == nil && status.Code(err) == codes.InvalidArgument && strings.Contains(err.Error(), cannotRepeat) {
+	takesNoKey := func(err error) bool {
+		return given[idempotencyMetadata] == nil && status.Code(err) == codes.InvalidArgument && strings.Contains(err.Error(), cannotRepeat)
+	}
+	if takesNoKey(err) {
 		return invoke(original, method, request, reply, conn, options...)
 	}
 	if isBroken := status.Code(err) == codes.Unavailable && trailer[outcomeTrailer] == nil; !isBroken && status.Code(err) != codes.Unknown {
@@ -62,6 +65,9 @@ func repeatWrites(ctx context.Context, method string, request, reply any, conn *
 		}
 		time.Sleep(repeatEvery)
 		err = invoke(ctx, method, request, reply, conn, options...)
+	}
+	if takesNoKey(err) { // so no gateway has applied the copies before
+		return invoke(original, method, request, reply, conn, options...)
 	}
 	if err != nil {
 		return status.Errorf(codes.Unknown, "outcome unknown: the write may have taken effect, and repeating it failed (%v)", err)

@@ -27,10 +27,15 @@ func (r *rpc) inSteps(serve func(context.Context) (proto.Message, error)) error 
 	r.Go(func() {
 		ctx, cancel := context.WithDeadline(context.Background(), r.deadline)
 		defer cancel()
-		if reply, err := serve(ctx); err != nil {
-			r.failWith(err)
-		} else {
+		ctx, end := r.context(ctx, purposeOf(!r.OnlyReads))
+		defer end()
+		switch reply, err := serve(ctx); {
+		case err == nil:
 			r.End(reply, nil)
+		case errors.Is(orWhyLetGo(ctx, explainSteps(r.OnlyReads, err)), errReadLetGo):
+			r.fail(errReadLetGo)
+		default:
+			r.failWith(err)
 		}
 	})
 	return nil

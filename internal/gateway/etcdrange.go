@@ -13,7 +13,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/front"
-	"quayside.example/ledgerwatch/internal/gateway/rescue"
 	"quayside.example/ledgerwatch/internal/gateway/share"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -149,13 +148,10 @@ func (r *rpc) page(wanted client.Range) (*rangePage, *Problem) {
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), r.deadlineFor(r.Deadline))
 	defer cancel()
-	return await(func(then func(*rangePage, *Problem)) {
-		then = orLetGo(&r.call, false, "", then)
-		go func() {
-			defer rescue.By(r.cfg.Logger, func() { then(nil, errBug) })
-			then(r.readRange(ctx, etcdDoor, wanted))
-		}()
-	})
+	ctx, end := r.context(ctx, toRead)
+	defer end()
+	page, problem := r.readRange(ctx, etcdDoor, wanted)
+	return page, orWhyLetGo(ctx, problem)
 }
 
 // addPage leaves in a response the first records so far, up to the limit, and returns their bytes.

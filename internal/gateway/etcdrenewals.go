@@ -128,7 +128,8 @@ func (s *renewalStream) work(ctx context.Context) (err error) {
 
 // renew returns a term of 0 for a lease that has ended.
 func (s *renewalStream) renew(ctx context.Context, last lease.Lease) (lease.Lease, error) {
-	c := &call{Gateway: s.Gateway, door: etcdDoor, caller: s.Call(), deadline: s.deadlineFor(s.Call().Deadline), isRenewal: true, isRepeated: s.isRetrying(s.Call())}
+	c := &call{Gateway: s.Gateway, door: etcdDoor, caller: s.Call(), deadline: s.deadlineFor(s.Call().Deadline), isRenewal: true}
+	c.repeatsRefusals, c.repeatsDoubts = s.isRetrying(s.Call()), true
 	ctx, cancel := context.WithDeadline(ctx, c.deadline)
 	defer cancel()
 	l, err := s.leases.Renew(ctx, renewalsWriter{c}, last)
@@ -145,7 +146,7 @@ func (s *renewalStream) renew(ctx context.Context, last lease.Lease) (lease.Leas
 type renewalsWriter struct{ *call }
 
 func (w renewalsWriter) Write(op client.Op) (*client.Result, error) {
-	if w.isRepeated && w.client.Isolation() != client.InTouch { // the stream ends, and its client opens one at its next address
+	if w.repeatsRefusals && w.client.Isolation() != client.InTouch { // the stream ends, and its client opens one at its next address
 		return nil, errReadLetGo
 	}
 	return awaitOrErr(func(then func(*client.Result, *Problem)) { w.send(op, then) })

@@ -19,10 +19,12 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/feed"
 	"quayside.example/ledgerwatch/internal/gateway/grpcserver"
 	"quayside.example/ledgerwatch/internal/gateway/rescue"
+	"quayside.example/ledgerwatch/internal/recovery/ranking"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -170,7 +172,8 @@ func (s *watchStream) create(ctx context.Context, q *pb.WatchCreateRequest) erro
 // follow delivers a feed, and returns why that has ended.
 //
 // A client resumes from the last revision that it has heard of, which for a lock's standby may have expired long ago.
-// But a watch of one key has missed nothing if that still had the same record at a revision which is kept.
+// But a watch of one key has missed nothing if that still had the same record at a revision which is kept,
+// and no restore can have taken back a later one.
 func (w *etcdWatch) follow(ctx context.Context, f client.Feed) error {
 	const mostTries = 4 // the oldest revision moves on meanwhile
 	err := w.feeds.Watch(ctx, f, w.Account(), w.cfg.Timeout, w.deliver)
@@ -185,7 +188,7 @@ func (w *etcdWatch) follow(ctx context.Context, f client.Feed) error {
 		switch {
 		case errors.Is(failure, client.ErrCompacted):
 			err = failure
-		case failure != nil || len(kept.Records) == 0 || kept.Records[0].Revision > w.through:
+		case failure != nil || len(kept.Records) == 0 || kept.Records[0].Revision > w.through || !w.followsAllRestores(ctx, &kept.Records[0]):
 			return err
 		default:
 			f.After, w.through = compacted.Oldest, compacted.Oldest
@@ -193,6 +196,19 @@ func (w *etcdWatch) follow(ctx context.Context, f client.Feed) error {
 		}
 	}
 	return err
+}
+
+// followsAllRestores reports whether a record is known to have been written after every restore of its shard.
+func (w *etcdWatch) followsAllRestores(ctx context.Context, r *client.Record) bool {
+	union := w.charter()
+	restores := ranking.Restores(union, union.ShardOf(r.Key))
+	if len(restores) == 0 {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, w.cfg.Timeout)
+	defer cancel()
+	v, _, err := w.client.Recall(ctx, r.Key, r.Revision)
+	return err == nil && !slices.ContainsFunc(restores, func(restore *charter.Recovery) bool { return v.Index <= restore.BaseIndex })
 }
 
 func (s *watchStream) has(id int64) bool {

@@ -42,25 +42,21 @@ func (l *lookout) refusal(writes bool) *Problem {
 	return nil
 }
 
-// readRefusal is that of a request which reads from the union without being a [call].
-func (g *Gateway) readRefusal(r *http.Request) *Problem {
-	if !failsOver(r) {
-		return nil
-	}
-	problem := g.lookout.refusal(false)
-	if problem != nil && r.URL.Path == RangePath {
-		g.metrics.observeRange(httpDoor, Refused)
-	}
-	return problem
-}
-
-// failingOver is the route of such a request.
-func (g *Gateway) failingOver(serve route) route {
+// failingOver is the route of a request that waits for the union under its own context.
+func (g *Gateway) failingOver(p purpose, serve route) route {
 	return func(w http.ResponseWriter, r *http.Request) *Problem {
-		if problem := g.readRefusal(r); problem != nil {
+		if !failsOver(r) {
+			return serve(w, r)
+		}
+		if problem := g.lookout.refusal(p == toWrite); problem != nil {
+			if r.URL.Path == RangePath {
+				g.metrics.observeRange(httpDoor, Refused)
+			}
 			return problem
 		}
-		return serve(w, r)
+		ctx, end := g.webCall(w, r).context(r.Context(), p)
+		defer end()
+		return orWhyLetGo(ctx, serve(w, r.WithContext(ctx)))
 	}
 }
 

@@ -62,17 +62,17 @@ func (g *Gateway) routes() map[string]route {
 		"POST /v1/charter":   g.clerk.amend,
 		"GET /v1/history":    g.history.serve,
 
-		"GET " + RangePath:     g.failingOver(g.serveRange),
-		"GET " + WatchPath:     g.failingOver(g.serveWatch),
-		"POST " + SnapshotPath: g.failingOver(g.serveSnapshot),
+		"GET " + RangePath:     g.failingOver(toRead, g.serveRange),
+		"GET " + WatchPath:     g.failingOver(toWatch, g.serveWatch),
+		"POST " + SnapshotPath: g.failingOver(toRead, g.serveSnapshot),
 
-		"POST /v1/shards/{shard}/page": g.failingOver(g.servePage),
-		"POST /v1/shards/{shard}/keys": g.failingOver(g.serveKeys),
-		"POST " + LoadPath:             g.serveLoad,
+		"POST /v1/shards/{shard}/page": g.failingOver(toRead, g.servePage),
+		"POST /v1/shards/{shard}/keys": g.failingOver(toRead, g.serveKeys),
+		"POST " + LoadPath:             g.failingOver(toWrite, g.serveLoad),
 
 		"POST " + TxnPath:       g.serveTxn,
 		"POST " + TransfersPath: g.serveTransfers,
-		"POST " + ConsentPath:   g.serveConsent,
+		"POST " + ConsentPath:   g.failingOver(toWrite, g.serveConsent),
 
 		"GET /v1/evidence":              func(w http.ResponseWriter, _ *http.Request) *Problem { return sendJSON(w, g.clerk.listed(false)) },
 		"GET /v1/cleared":               func(w http.ResponseWriter, _ *http.Request) *Problem { return sendJSON(w, g.clerk.listed(true)) },
@@ -80,6 +80,10 @@ func (g *Gateway) routes() map[string]route {
 		"GET /v1/evidence/{id}/answer":  g.clerk.serveAnswer,
 		"GET /v1/evidence/{id}/verdict": g.clerk.serveVerdict,
 	}
+}
+
+func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key []byte) *Problem {
+	return g.failingOver(toRead, func(w http.ResponseWriter, r *http.Request) *Problem { return g.historian.serveHistory(w, r, key) })(w, r)
 }
 
 func (g *Gateway) serveHealth(w http.ResponseWriter, _ *http.Request) *Problem {
@@ -109,7 +113,7 @@ func (g *Gateway) httpHandler() http.Handler {
 	router.Handle("/", route(unrouted))
 	// Keys go round the router, which would tidy away their slashes and dots.
 	keyed := map[string]func(http.ResponseWriter, *http.Request, []byte) *Problem{
-		KeyPath: g.serveKey, HistoryPath: g.historian.serveHistory, ReceiptsPath: g.historian.serveReceipts,
+		KeyPath: g.serveKey, HistoryPath: g.serveHistory, ReceiptsPath: g.historian.serveReceipts,
 	}
 	policies := []string{policy}
 	var otherSites http.CrossOriginProtection
@@ -120,9 +124,6 @@ func (g *Gateway) httpHandler() http.Handler {
 		}
 		for prefix, serve := range keyed {
 			if key, ok := strings.CutPrefix(r.URL.Path, prefix); ok && (prefix == KeyPath || isRead(r)) {
-				if problem := g.readRefusal(r); problem != nil && prefix == HistoryPath {
-					return problem
-				}
 				taken := takeKey(r, key)
 				if problem := g.permitKeyed(w, prefix, taken); problem != nil {
 					return problem

@@ -75,7 +75,7 @@ func (g *Gateway) serveTransfers(w http.ResponseWriter, r *http.Request) *Proble
 		return Denied.Because("%s", answer.Results[0].Reason)
 	}
 	if failsOver(r) {
-		if problem := answer.forProxy(); problem != nil {
+		if problem := answer.forProxy(g.lookout.handicap(true)); problem != nil {
 			return problem
 		}
 	}
@@ -85,13 +85,17 @@ func (g *Gateway) serveTransfers(w http.ResponseWriter, r *http.Request) *Proble
 
 // forProxy refuses the whole call if this gateway has made none of it, so that the proxy tries the next, and judges whether all copies were refused.
 // Otherwise no payment may be called refused, since another copy may make it.
-func (a *TransfersAnswer) forProxy() *Problem {
+// If this gateway has a handicap, the next is also asked about any payment that is left open.
+func (a *TransfersAnswer) forProxy(handicap string) *Problem {
 	refused := slices.IndexFunc(a.Results, func(r TransferResult) bool { return r.Outcome == Refused })
 	hasOutcome := func(r TransferResult) bool {
 		return r.Outcome != Refused && r.Outcome != Invalid && r.Outcome != Denied
 	}
 	if refused >= 0 && !slices.ContainsFunc(a.Results, hasOutcome) {
 		return Refused.Because("%s", a.Results[refused].Reason)
+	}
+	if handicap != "" && (refused >= 0 || slices.ContainsFunc(a.Results, func(r TransferResult) bool { return r.Outcome == Unknown })) {
+		return Unknown.Because("%v (%s); send the transfers again with the same records", client.ErrUnknown, handicap)
 	}
 	for i := range a.Results {
 		if r := &a.Results[i]; r.Outcome == Refused {

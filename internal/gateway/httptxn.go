@@ -57,7 +57,6 @@ func (g *Gateway) serveTxn(w http.ResponseWriter, r *http.Request) *Problem {
 		return denial
 	}
 	c := g.webCall(w, r)
-	c.isRepeated = c.failsOver && txn.Writes()
 	result, problem := await(func(then func(*client.TxnResult, *Problem)) {
 		if denial != nil {
 			c.sendTxn(session.Barred(txn), nil, then)

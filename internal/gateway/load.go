@@ -72,6 +72,7 @@ func ParseItems(batch []byte) ([]Item, error) {
 // A loading is the call that brings a batch.
 type loading struct {
 	*call
+	ctx        context.Context // the request's
 	mayReplace bool
 	bookmark   []byte
 	holds      string
@@ -98,7 +99,7 @@ func (g *Gateway) serveLoad(w http.ResponseWriter, r *http.Request) *Problem {
 	if !front.Hold(w, len(items)*callBytes) {
 		return front.ErrCrowded
 	}
-	c := &loading{g.webCall(w, r), replace, []byte(query.Get("bookmark")), query.Get("holds"), query.Get("series"), newest}
+	c := &loading{g.webCall(w, r), r.Context(), replace, []byte(query.Get("bookmark")), query.Get("holds"), query.Get("series"), newest}
 	fates, problem := c.createAll(items)
 	if problem == nil {
 		problem = c.reconcileAll(items, fates)
@@ -178,7 +179,7 @@ func (c *loading) reconcile(t *Item) (Fate, *Problem) {
 
 // goByWriter decides a key's fate by who made its newest version. Access rules cannot keep out the programs that share the importer's client.
 func (c *loading) goByWriter(t *Item, isSame bool) (Fate, *Problem) {
-	ctx, cancel := context.WithDeadline(context.Background(), c.deadline)
+	ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
 	defer cancel()
 	page, err := c.client.History(ctx, t.Key, client.HistoryOptions{Limit: 1})
 	switch {

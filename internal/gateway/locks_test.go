@@ -20,6 +20,7 @@ import (
 	"quayside.example/ledgerwatch/internal/gateway/lease"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -178,4 +179,26 @@ func TestAFullLeaseHoldsUpNoOtherOrphan(t *testing.T) {
 	if awaitSweep(t, cfg); must(c.Get(ctx, key("a"))).Count != 0 {
 		t.Error("the key that was set aside outlives its lease")
 	}
+}
+
+func TestALockEndsOnceTheAccessRulesLetItsKeyBeDeletedAgain(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	d, c, ctx := door{t, g}, dial(t, g, nil), t.Context()
+	id := must(c.Grant(ctx, anHour)).ID
+	must(c.Put(ctx, "settle/lock", "", etcd.WithLease(id)))
+	must(c.Put(ctx, "other", "", etcd.WithLease(id)))
+	d.amend(u, charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "settle/", Read: []string{charter.Everyone}}}})
+	must(c.Revoke(ctx, id))
+	if left := must(c.TimeToLive(ctx, id)).TTL; left != -1 || countOf(t, c, "other") != 0 || countOf(t, c, "settle/") != 1 {
+		t.Fatalf("the lease has %d s left, or has not ended with just the key that may be deleted", left)
+	}
+	if _, err := c.Revoke(ctx, id); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		t.Errorf("a second revoke gets %v", err)
+	}
+	d.amend(u, charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "never/"}}})
+	eventually(t, "the lock is free", func() bool { return countOf(t, c, "settle/") == 0 })
+	eventually(t, "nothing is left of the lease", func() bool {
+		return len(must(u.Client("c2").Range(ctx, client.Range{Span: reference.Prefix([]byte(u.leases()))})).Records) == 0
+	})
 }

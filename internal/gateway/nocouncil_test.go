@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	etcd "go.etcd.io/etcd/client/v3"
-
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
@@ -33,33 +31,4 @@ func TestOldValuesAreGotWithoutTheCouncillorsAndAfterARestart(t *testing.T) {
 	stop()
 	ailing = door{t, open(t, cfg)}
 	eventually(t, "it gets that after a restart", getsIt)
-}
-
-// The gateway would hold each for longer than this test waits.
-func TestListingsAndTxnsThatOnlyReadLeaveAGatewayThatIsCutOff(t *testing.T) {
-	t.Parallel()
-	u, sound := serving(t, 1)
-	cfg, cut := u.severable(t, "c5")
-	cfg.Timeout = 2 * patience
-	ailing := door{t, open(t, cfg)}
-	revision := int64(ailing.put("k", "v"))
-	ops := []etcd.Op{
-		etcd.OpGet("k", etcd.WithPrefix()), etcd.OpTxn(nil, []etcd.Op{etcd.OpGet("k")}, nil), etcd.OpTxn(nil, []etcd.Op{etcd.OpGet("k", etcd.WithRev(revision))}, nil),
-	}
-	c, ctx, failures := failingOver(t, ailing.EtcdAddress(), sound.EtcdAddress()), labtest.Context(t), make(chan error)
-	for i := range 8 * len(ops) {
-		go func() {
-			var err error
-			for err == nil && ailing.Handicap() == "" {
-				_, err = c.Do(ctx, ops[i%len(ops)])
-			}
-			failures <- err
-		}()
-	}
-	cut(losses["everybody"](u.Charter))
-	for range 8 * len(ops) {
-		if err := <-failures; err != nil {
-			t.Error(err)
-		}
-	}
 }

@@ -1,19 +1,25 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/recovery/backup"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
@@ -120,5 +126,64 @@ func TestTheDeleteOfAnEmptyRangeLeavesATraceAfterARestore(t *testing.T) {
 		if got := must(u.Client("c2").Do(ctx, put)).Conflict; got != isDeleted {
 			t.Errorf("the put of %q has a conflict: %t", put.Key, got)
 		}
+	}
+}
+
+// restoreFromBackup backs a shard's first member up, calls lose, and then has the firms restore the only shard from that backup.
+func (u union) restoreFromBackup(t *testing.T, lose func()) {
+	u.AwaitHome()
+	written := must(u.Client("c2").Put(labtest.Context(t), []byte("last"), nil)).Signed()
+	var members []string
+	for _, id := range written.Epoch.Seats.Servers() {
+		members = append(members, u.Charter.Called(id))
+	}
+	var dir string
+	eventually(t, "a backup has that write", func() bool {
+		dir = filepath.Join(t.TempDir(), "backup")
+		manifest := must(backup.Take(t.Context(), u.DataDir(members[0]), dir, 1<<30))
+		_, bases, err := backup.Bases(u.Charter, []*backup.Manifest{manifest})
+		return must(bases, err)[0].Index >= written.Vouches[0].Point.Index
+	})
+	lose()
+	councillors := []string{"council-f1", "council-f2"}
+	u.Stop(slices.Concat(councillors, members)...)
+	for _, name := range members {
+		must(0, os.RemoveAll(u.DataDir(name)))
+	}
+	must(0, os.Rename(dir, u.DataDir(members[0])))
+	u.Start(slices.Concat(councillors, members)...)
+	var advice []string
+	u.Await(func(status client.Status) error {
+		if advice = strings.Split(status.NeededAmendment(u.Charter), "/"); len(advice) != 4 {
+			return fmt.Errorf("the advice is %q", advice)
+		}
+		return nil
+	})
+	u.Amend(charter.Change{
+		Kind: charter.Recover, Epoch: must(strconv.ParseUint(advice[1], 10, 64)), Term: time.Now().UTC().Format(time.RFC3339), Seats: strings.Split(advice[2], ","), Base: advice[3],
+	})
+}
+
+func TestAWatchOfOneKeyIsToldThatARestoreHasSetItBack(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	d, c, ctx := door{t, g}, dial(t, g, nil), t.Context()
+	d.put("limit", "old")
+	var lost int64
+	u.restoreFromBackup(t, func() { lost = int64(d.put("limit", "new")) })
+	eventually(t, "the key has gone back", func() bool { return d.send("GET", "/v1/kv/limit", nil).body == "old" })
+	if got := <-c.Watch(ctx, "limit", etcd.WithRev(lost+1), etcd.WithProgressNotify()); !errors.Is(got.Err(), rpctypes.ErrCompacted) {
+		t.Errorf("a watcher that has heard of the lost put gets %+v", got)
+	}
+
+	since := int64(d.put("lock", "")) + 1
+	later := d.put("other", "")
+	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "history-window", Term: "1s"}, charter.Change{Kind: charter.SetTerm, Name: "retention", Term: "1s"})
+	eventually(t, "that revision has expired", func() bool {
+		d.put("other", "")
+		return d.send("GET", fmt.Sprint("/v1/kv/lock?revision=", later), nil).code == http.StatusGone
+	})
+	if got := <-c.Watch(ctx, "lock", etcd.WithRev(since), etcd.WithProgressNotify()); !got.IsProgressNotify() {
+		t.Errorf("the watcher of a key from after the restore gets %+v", got)
 	}
 }

@@ -156,6 +156,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-revert-denies-its-own-write.md](bug-revert-denies-its-own-write.md): a key that a program updated after its revert was reported as left alone.
 - [bug-fill-keeps-false-salts.md](bug-fill-keeps-false-salts.md): a rogue supplier could plant false salts, and confirm them if it stayed.
 - [bug-header-revision-misses-a-put.md](bug-header-revision-misses-a-put.md): a get's header can lie below an answered put of another shard.
+- [bug-one-key-watch-hides-a-restore.md](bug-one-key-watch-hides-a-restore.md): a watch of one key was not told that a restore had set the key back.
 - [bug-header-stands-still-without-councillors.md](bug-header-stands-still-without-councillors.md): a gateway that is cut off from the councillors gave gets ever older headers; open while no machine has the time.
 - [bug-put-below-an-answered-revision.md](bug-put-below-an-answered-revision.md): a rogue leader can date a put early, after an undated get has missed it.
 - [bug-restore-ends-a-renewed-lease-early.md](bug-restore-ends-a-renewed-lease-early.md): a restore lost a renewal, and kept its lease.
@@ -363,6 +364,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-time-to-live-jumps-the-queue.md](bug-time-to-live-jumps-the-queue.md): each `LeaseTimeToLive` was an urgent write.
 - [bug-txns-with-one-lease-go-one-by-one.md](bug-txns-with-one-lease-go-one-by-one.md): Txns that wrote nothing, or waited for a stopped shard, held up the others.
 - [bug-payments-overload-collapses.md](bug-payments-overload-collapses.md): starved servers replaced each other, until almost no payment was made.
+- [bug-batches-under-way-stay-on-a-cut-gateway.md](bug-batches-under-way-stay-on-a-cut-gateway.md): batches, listings, histories and Txns with a range were not let go.
+- [bug-frozen-prefix-leaves-a-lock-for-ever.md](bug-frozen-prefix-leaves-a-lock-for-ever.md): a lease forgot the keys that an access rule kept it from deleting.
 - [bug-busy-key-refuses-late.md](bug-busy-key-refuses-late.md): nothing bounded the queue for one key's lock.
 - [bug-rivals-begin-at-different-shards.md](bug-rivals-begin-at-different-shards.md): transactions that shared many keys aborted each other until their time ran out.
 - [bug-rivals-deadlock-across-gateways.md](bug-rivals-deadlock-across-gateways.md): each gateway took its own busiest key first.

@@ -12,4 +12,4 @@ Found by an independent, model-run test: `read-txn-fails-on-a-cut-off-gateway`.
 
 **Cost.** A goroutine for each page.
 
-**Test.** `TestListingsAndTxnsThatOnlyReadLeaveAGatewayThatIsCutOff`.
+**Test.** `TestEveryCallOfEtcdsGoClientLeavesAGatewayThatIsCutOff`.

@@ -25,13 +25,14 @@ type countdown struct {
 }
 
 type count struct {
-	revision     uint64 // of its record
-	stamp        uint64 // of the last renewal that is known
-	isStamped    bool
-	term, endsAt time.Duration
-	askAt        time.Duration // when its stamp may next be asked for, by the timer
-	hasFailed    bool          // to end, at some try
-	isEnding     bool
+	revision      uint64 // of its record
+	stamp         uint64 // of the last renewal that is known
+	isStamped     bool
+	term, endsAt  time.Duration
+	askAt         time.Duration // when its stamp may next be asked for, by the timer
+	hasFailed     bool          // to end, at some try
+	isEnding      bool
+	awaitsCharter int // the least version that may free its frozen keys
 }
 
 // hear notes that the shard has told of its changes through a revision, at a time.

@@ -140,10 +140,10 @@ func (b *Book) take(records []client.Record, through uint64, areAll bool) int {
 
 // endDue tries once to end each lease that has run out. One that has been renewed meanwhile stays.
 func (b *Book) endDue(ctx context.Context, e Expiry, haveFailed bool) {
-	found := map[ID]*count{}
+	found, version := map[ID]*count{}, b.client.Charter().Version()
 	b.mu.Lock()
 	for id, l := range b.counting.leases {
-		if l.hasFailed == haveFailed && b.counting.isDue(id) {
+		if l.hasFailed == haveFailed && l.awaitsCharter <= version && b.counting.isDue(id) {
 			found[id] = l
 		}
 	}
@@ -181,9 +181,13 @@ func (b *Book) beginEnding(id ID, l *count) (due count, isDue bool) {
 func (b *Book) expire(ctx context.Context, e Expiry, id ID, l *count, due count) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	version := b.client.Charter().Version()
 	err := b.ruleOutRenewals(ctx, id, due)
 	if err == nil {
 		_, err = b.end(ctx, e.Committer(ctx), id, Unchanged(keyOf(b.terms, id), l.revision), func([][]byte) error { return nil })
+	}
+	if errors.Is(err, errFrozen) {
+		b.changeCount(func(*countdown) { l.isEnding, l.awaitsCharter = false, version+1 })
 	}
 	if err == nil || errors.Is(err, ErrNotFound) {
 		return // the watch will tell

@@ -26,6 +26,7 @@ type roll struct {
 	key      []byte
 	revision uint64
 	keys     [][]byte
+	frozen   [][]byte // those that prune has set apart
 }
 
 func (b *Book) readRoll(ctx context.Context, id ID) (*roll, error) {
@@ -35,34 +36,40 @@ func (b *Book) readRoll(ctx context.Context, id ID) (*roll, error) {
 		return nil, err
 	}
 	keys := wire.ReadList(wire.NewReader(got.Value), MaxKeys, func(key *[]byte, r *wire.Reader) { *key = r.Bytes(reference.MaxKey) })
-	return &roll{key, got.Revision, slices.DeleteFunc(keys, func(key []byte) bool { return len(key) == 0 })}, nil
+	return &roll{key: key, revision: got.Revision, keys: slices.DeleteFunc(keys, func(key []byte) bool { return len(key) == 0 })}, nil
 }
 
 func (r *roll) put() client.Action {
-	value := wire.AppendList(nil, r.keys, func(key *[]byte, b []byte) []byte { return wire.AppendBytes(b, *key) })
+	value := wire.AppendList(nil, slices.Concat(r.keys, r.frozen), func(key *[]byte, b []byte) []byte { return wire.AppendBytes(b, *key) })
 	return client.Action{Kind: client.Put, Key: r.key, Value: value}
 }
 
 // add reports whether the roll has had room for some keys. If not, it is unchanged.
 func (r *roll) add(keys [][]byte) bool {
-	all := slices.Concat(r.keys, keys)
+	all := slices.Concat(r.keys, r.frozen, keys)
 	slices.SortFunc(all, bytes.Compare)
 	all = slices.CompactFunc(all, bytes.Equal)
 	if len(all) > MaxKeys || len(slices.Concat(all...)) > MaxKeyBytes {
 		return false
 	}
-	r.keys = all
+	r.keys, r.frozen = all, nil
 	return true
 }
 
 // prune leaves in a roll the keys that still have the lease, and returns their revisions.
-// It drops any that an amendment has put out of the firm's reach, as in balanced books. Those stay when the lease ends.
+// It sets apart any that are frozen, and drops any that have become accounts of balanced books. Those stay for good.
 func (b *Book) prune(ctx context.Context, id ID, r *roll) (revisions []uint64, err error) {
 	c := b.client.Charter()
-	candidates := slices.DeleteFunc(r.keys, func(key []byte) bool {
-		mayEnd := func(other charter.ID) bool { return c.Member(other).Firm == b.self.Firm && mayLease(c, other, key) }
-		return !mayEnd(b.self.ID) && !slices.ContainsFunc(c.Clients(), mayEnd)
-	})
+	var candidates [][]byte
+	for _, key := range r.keys {
+		switch {
+		case !takesLeases(c, key):
+		case b.isFrozen(c, key):
+			r.frozen = append(r.frozen, key)
+		default:
+			candidates = append(candidates, key)
+		}
+	}
 	found, err := b.GetAll(ctx, candidates)
 	if err != nil {
 		return nil, err
@@ -86,8 +93,18 @@ func (b *Book) isOwn(writer charter.ID) bool {
 	return member != nil && member.Firm == b.self.Firm
 }
 
+func takesLeases(c *charter.Charter, key []byte) bool {
+	return !c.IsInBooks(key) && !c.IsLeaseRecord(key)
+}
+
 func mayLease(c *charter.Charter, who charter.ID, key []byte) bool {
-	return c.May(who, charter.Read, key) && c.May(who, charter.Write, key) && !c.IsInBooks(key) && !c.IsLeaseRecord(key)
+	return c.May(who, charter.Read, key) && c.May(who, charter.Write, key) && takesLeases(c, key)
+}
+
+// isFrozen reports whether the access rules keep all the firm's clients from ending a key. A later amendment may let them again.
+func (b *Book) isFrozen(c *charter.Charter, key []byte) bool {
+	mayEnd := func(other charter.ID) bool { return c.Member(other).Firm == b.self.Firm && mayLease(c, other, key) }
+	return takesLeases(c, key) && !mayEnd(b.self.ID) && !slices.ContainsFunc(c.Clients(), mayEnd)
 }
 
 // Keys returns those that have a lease.

@@ -34,7 +34,7 @@ type sweep struct {
 	Expiry
 	seen     map[charter.Shard]int    // the era of each shard's last restore that is known to have taken effect
 	pending  map[charter.Shard]string // the shards that are yet to be read, each from some key on
-	unmended []reference.Row          // orphans whose leases are full
+	unmended []reference.Row          // orphans that are frozen, or whose leases are full
 	version  int                      // of the charter, if all its restores are among those seen
 }
 
@@ -151,7 +151,7 @@ func (s *sweep) read(ctx context.Context, shard charter.Shard) error {
 		}
 		var unmended []reference.Row
 		for i := range page.Rows {
-			if failure := s.mend(ctx, &page.Rows[i]); errors.Is(failure, errFull) { // which may last, and must hold up no other
+			if failure := s.mend(ctx, &page.Rows[i]); errors.Is(failure, errFull) || errors.Is(failure, errFrozen) { // which may last, and must hold up no other
 				unmended = append(unmended, page.Rows[i])
 			} else {
 				err = errors.Join(err, failure)
@@ -170,7 +170,12 @@ func (s *sweep) read(ctx context.Context, shard charter.Shard) error {
 // mend does nothing unless a row is an orphan of this firm, and its key has not been written since.
 func (s *sweep) mend(ctx context.Context, row *reference.Row) error {
 	id := session.LeaseIn(row.Value.Salt())
-	if id == 0 || !s.isOwn(row.Record.Writer) || !mayLease(s.client.Charter(), s.self.ID, row.Key) {
+	switch c := s.client.Charter(); {
+	case id == 0 || !s.isOwn(row.Record.Writer):
+		return nil
+	case s.isFrozen(c, row.Key):
+		return errFrozen
+	case !mayLease(c, s.self.ID, row.Key):
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
