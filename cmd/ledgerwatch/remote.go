@@ -62,9 +62,11 @@ func (r *remote) call(ctx context.Context, method, path string, header http.Head
 		request.Header = header
 	}
 	a, err := exchange(transport, request)
-	switch {
+	switch problem := front.HandshakeProblem(err); {
 	case err == nil:
 		return a, nil
+	case problem != nil:
+		return &answer{problem: problem}, nil
 	case connected.Load() && method != http.MethodGet:
 		return &answer{problem: &gateway.Problem{Outcome: gateway.Unknown, Reason: fmt.Sprintf(
 			"outcome unknown: no gateway at %s answered (%v); check the address, and repeat the write only if it had --idempotency-key, or a condition that keeps it from applying twice", r.address, err)}}, nil

@@ -92,14 +92,18 @@ func (g *Gateway) serveLoad(w http.ResponseWriter, r *http.Request) *Problem {
 	if problem != nil || err != nil {
 		return cmp.Or(problem, errBatch)
 	}
-	if problem := g.permitLoad(w, items, []byte(query.Get("bookmark"))); problem != nil {
+	var bookmark []byte
+	if replace || newest != 0 { // no other batch goes by one
+		bookmark = []byte(query.Get("bookmark"))
+	}
+	if problem := g.permitLoad(w, items, bookmark); problem != nil {
 		return problem
 	}
 	const callBytes = 4 << 10
 	if !front.Hold(w, len(items)*callBytes) {
 		return front.ErrCrowded
 	}
-	c := &loading{g.webCall(w, r), r.Context(), replace, []byte(query.Get("bookmark")), query.Get("holds"), query.Get("series"), newest}
+	c := &loading{g.webCall(w, r), r.Context(), replace, bookmark, query.Get("holds"), query.Get("series"), newest}
 	fates, problem := c.createAll(items)
 	if problem == nil {
 		problem = c.reconcileAll(items, fates)

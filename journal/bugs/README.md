@@ -364,6 +364,9 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-time-to-live-jumps-the-queue.md](bug-time-to-live-jumps-the-queue.md): each `LeaseTimeToLive` was an urgent write.
 - [bug-txns-with-one-lease-go-one-by-one.md](bug-txns-with-one-lease-go-one-by-one.md): Txns that wrote nothing, or waited for a stopped shard, held up the others.
 - [bug-payments-overload-collapses.md](bug-payments-overload-collapses.md): starved servers replaced each other, until almost no payment was made.
+- [bug-expired-certificate-outcome-unknown.md](bug-expired-certificate-outcome-unknown.md): a failed handshake was called "outcome unknown" or "no gateway".
+- [bug-import-needs-every-key.md](bug-import-needs-every-key.md): an import of plain lines needed the rights to a bookmark that it never used.
+- [bug-denial-reads-as-no-gateway.md](bug-denial-reads-as-no-gateway.md): `list` and `watch` called a denial "no gateway answered".
 - [bug-batches-under-way-stay-on-a-cut-gateway.md](bug-batches-under-way-stay-on-a-cut-gateway.md): batches, listings, histories and Txns with a range were not let go.
 - [bug-frozen-prefix-leaves-a-lock-for-ever.md](bug-frozen-prefix-leaves-a-lock-for-ever.md): a lease forgot the keys that an access rule kept it from deleting.
 - [bug-busy-key-refuses-late.md](bug-busy-key-refuses-late.md): nothing bounded the queue for one key's lock.

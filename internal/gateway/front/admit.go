@@ -67,6 +67,7 @@ func (d *Doors) turnAway(conn net.Conn, why error) {
 	if now := time.Now().UnixNano() / int64(warnEvery); d.warned.Swap(now) != now {
 		d.cfg.Logger.Warn("a caller's TLS handshake failed", "from", conn.RemoteAddr().String(), "error", why)
 	}
+	tellOfTLS(conn, why)
 }
 
 // accountOf returns the account beneath a connection that was admitted.

@@ -235,9 +235,11 @@ func TestStalledUploadsKeepNobodyOut(t *testing.T) {
 }
 
 // issue writes a certificate that is its own authority to name, and its key to name.key.
-func issue(name string, serial int64) {
+func issue(name string, serial int64) { issueUntil(name, serial, time.Now().Add(time.Hour)) }
+
+func issueUntil(name string, serial int64, end time.Time) {
 	public, private, _ := ed25519.GenerateKey(nil)
-	template := &x509.Certificate{SerialNumber: big.NewInt(serial), NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{{127, 0, 0, 1}}}
+	template := &x509.Certificate{SerialNumber: big.NewInt(serial), NotAfter: end, IPAddresses: []net.IP{{127, 0, 0, 1}}}
 	cert := &pem.Block{Type: "CERTIFICATE", Bytes: must(x509.CreateCertificate(rand.Reader, template, template, public, private))}
 	must(0, os.WriteFile(name, pem.EncodeToMemory(cert), 0o600))
 	must(0, os.WriteFile(name+".key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(private))}), 0o600))
@@ -322,6 +324,10 @@ func TestRenewedCertificatesNeedNoRestart(t *testing.T) {
 	want("while the key is still the old one", "a", 1)
 	dir.join("gateway.key", "renewed.key")
 	want("once both are new", "a", 2)
+	issueUntil(dir.file("gateway"), 3, time.Now().Add(-time.Hour))
+	want("while the files have an expired one", "a", 2)
+	dir.join("gateway", "renewed")
+	dir.join("gateway.key", "renewed.key")
 	must(0, os.Remove(dir.file("ca")))
 	want("while the CA's file is missing", "a", 2)
 	dir.join("ca", "b")

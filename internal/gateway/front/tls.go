@@ -3,10 +3,14 @@ package front
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"net"
 	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +40,33 @@ func CallerTLS(certFile, keyFile, caFile string) (*tls.Config, error) {
 		return nil, err
 	}
 	return files.parse(texts)
+}
+
+// HandshakeProblem returns the problem of a call that has failed because one end did not accept the other's certificate, or else nil.
+// Such a call has had no effect, though in TLS 1.3 its caller hears of that only after it has sent the request.
+func HandshakeProblem(err error) *Problem {
+	if _, is := errors.AsType[*tls.CertificateVerificationError](err); is {
+		return Denied.Because("nothing was sent, as the gateway's certificate is not accepted (%v): check --tls-ca and the address, or have it renewed", err)
+	}
+	if alert, is := errors.AsType[*net.OpError](err); is && alert.Op == "remote error" && strings.Contains(alert.Err.Error(), "certificate") {
+		return Denied.Because("denied, as the gateway does not accept your certificate (%v): renew it, or give one from the gateway's client CA with --tls-cert", alert.Err)
+	}
+	return nil
+}
+
+// errNoTLS is the answer to a request in plain HTTP at a door with TLS.
+var errNoTLS = Invalid.Because("this gateway takes only TLS: use https with a certificate, as the commands do with --tls-cert, --tls-key and --tls-ca")
+
+// tellOfTLS answers a caller whose handshake has failed because it spoke plain HTTP.
+func tellOfTLS(conn net.Conn, why error) {
+	header, is := errors.AsType[tls.RecordHeaderError](why)
+	if !is || header.Conn == nil || conn.SetDeadline(time.Now().Add(time.Second)) != nil {
+		return
+	}
+	body, _ := json.Marshal(errNoTLS)
+	if _, err := fmt.Fprintf(conn, "HTTP/1.1 400 Bad Request\r\nContent-Type: application/json\r\nContent-Length: %d\r\nConnection: close\r\n\r\n%s", len(body), body); err == nil {
+		_, _ = io.Copy(io.Discard, conn) // to close with a request unread would reset the connection, and might lose the answer
+	}
 }
 
 // A renewer gives the newest configuration that its files have made whole. A certificate and its
@@ -82,11 +113,19 @@ func (r *renewer) load() (changed bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if old := r.config.Load(); old != nil && isCurrent(old.Certificates[0].Leaf) && !isCurrent(cfg.Certificates[0].Leaf) {
+		return false, fmt.Errorf("the certificate in %s has expired, or is not valid yet", r.files.cert)
+	}
 	cfg.ClientAuth, cfg.NextProtos = tls.RequireAndVerifyClientCert, []string{"h2", "http/1.1"}
 	cfg.SessionTicketsDisabled = true // or a caller could go on for days by the old files
 	r.texts = texts
 	r.config.Store(cfg)
 	return true, nil
+}
+
+func isCurrent(cert *x509.Certificate) bool {
+	now := time.Now()
+	return !now.Before(cert.NotBefore) && !now.After(cert.NotAfter)
 }
 
 // tlsFiles are the names of the three files, or their texts.
