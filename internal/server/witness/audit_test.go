@@ -42,12 +42,14 @@ func (s *scene) vouchFor(result []byte, vouches epoch.Vouches) *epoch.Vouches {
 	return &vouches
 }
 
+var undatedGet = client.Op{Kind: client.Get, Key: []byte("k"), Undated: true}
+
 // readDirectly returns the receipt of a direct read, in which all three members are full.
 func (s *scene) readDirectly() (p *evidence.Receipt) {
 	s.write()
 	must(s.client.Put(labtest.Context(s.t), []byte("k"), []byte("v")))
 	s.Await(func(client.Status) error {
-		p = must(s.client.Get(labtest.Context(s.t), []byte("k"))).Signed()
+		p = must(s.client.Do(labtest.Context(s.t), undatedGet)).Signed()
 		if !p.Direct || slices.ContainsFunc(p.Vouches[:], func(v epoch.SignedVouch) bool { return !v.HasRun() }) {
 			return errors.New("three full members have not answered directly")
 		}

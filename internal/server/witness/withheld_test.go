@@ -135,7 +135,7 @@ func TestAGetsReceiptIsAuditedThoughOneSignerSuppliesNothing(t *testing.T) {
 	must(s.client.Put(labtest.Context(t), []byte("k"), []byte("v")))
 	var got *client.Result
 	s.Await(func(client.Status) error {
-		if got = must(s.client.Get(labtest.Context(t), []byte("k"))); !got.Direct || got.Signed().Epoch.Seats.Servers() != s.Charter.Home(0) {
+		if got = must(s.client.Do(labtest.Context(t), undatedGet)); !got.Direct || got.Signed().Epoch.Seats.Servers() != s.Charter.Home(0) {
 			return errors.New("it is not read directly at home")
 		}
 		return nil
