@@ -154,7 +154,7 @@ func (j judge) describeTxn(t *reference.Txn, outcome *reference.Verdict) []strin
 	}
 	for _, c := range t.If {
 		lines = append(lines, fmt.Sprintf("  if:      the %s of %q %s %d", [...]string{"revision", "creation's revision", "version"}[c.Field], c.Key,
-			[...]string{"is", "is not", "is below", "is above"}[c.Relation], c.Number))
+			[...]string{"is", "is not", "is below", "is above", "is 0, with no delete after revision"}[c.Relation], c.Number))
 	}
 	for i := range t.Actions {
 		a, verb := &t.Actions[i], "did not:"

@@ -36,7 +36,7 @@ func (t *Txn) Records() (puts []int) {
 }
 
 func (c *Comparison) demandsAbsence() bool {
-	return c.Field <= FieldVersion && (c.Relation == Equal && c.Number == 0 || c.Relation == Less && c.Number == 1)
+	return c.Field <= FieldVersion && (c.Relation == Equal && c.Number == 0 || c.Relation == Less && c.Number == 1 || c.Relation == AbsentSince)
 }
 
 func (c *Comparison) demandsPresence() bool {

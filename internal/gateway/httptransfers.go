@@ -184,6 +184,7 @@ func (c *call) forTransfers(name string) batching.Door {
 		Charter: c.client.Charter,
 		Now:     time.Now,
 		Name:    name,
+		Self:    c.self.ID,
 		Claim: func(txn client.Txn, done func(*client.TxnResult, error)) {
 			c.sendTxn(txn, slices.Collect(txn.Keys)[:1], withError(done))
 		},

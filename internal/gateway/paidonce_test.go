@@ -104,7 +104,7 @@ func TestACopyOfABatchTakesOverButCallsNothingUnpaid(t *testing.T) {
 		transfers = append(transfers, client.Transfer{Record: record, From: "acct/a", To: "acct/" + payee, Amount: int64(amount)})
 	}
 	first := u.Client("c5")
-	batching.Door{Name: "one", Claim: func(claim client.Txn, _ func(*client.TxnResult, error)) {
+	batching.Door{Name: "one", Charter: first.Charter, Self: u.Charter.Named("c5").ID, Claim: func(claim client.Txn, _ func(*client.TxnResult, error)) {
 		must(first.Txn(labtest.Context(t), claim))
 	}}.Start(transfers, nil)
 	d.wantOutcomes("ok unknown ok unknown", batch, "Ledgerwatch-Request-Id", "one")
@@ -354,7 +354,7 @@ func TestALateCopyOfADeniedPaymentPaysNothing(t *testing.T) {
 }
 
 func TestAnotherBatchUnderOneIdempotencyKeyIsInvalid(t *testing.T) {
-	knownbug.Open(t, "another batch under one key", `the outcomes are "ok"`)
+	t.Parallel()
 	_, d := openAccounts(t, "0")
 	batch := []string{paying("pay/1", "a", "b", 1), paying("pay/2", "a", "b", 1)}
 	d.wantOutcomes("short short", batch, gateway.IdempotencyHeader, "one")

@@ -54,6 +54,17 @@ func Claim(key []byte, idempotencyKey string, body []byte) Txn {
 	return Txn{If: []Compare{never}, IdempotencyKey: idempotencyKey, IdempotencyBody: body, isClaim: true}
 }
 
+// MayClaim reports whether some client of a firm may make a [Claim] with a key.
+func MayClaim(c *charter.Charter, firm charter.Firm, key []byte) bool {
+	body, _ := new(Claim(key, "", nil)).outline()
+	body.Idempotency.Name[0] = 1
+	return isAllowedToFirm(&body, c, firm)
+}
+
+func isAllowedToFirm(body *reference.Txn, c *charter.Charter, firm charter.Firm) bool {
+	return slices.ContainsFunc(c.Clients(), func(id charter.ID) bool { return c.Member(id).Firm == firm && body.IsAllowed(c, id) })
+}
+
 // IsClaim reports whether the transaction is from [Claim].
 func IsClaim(t *Txn) bool { return t.isClaim }
 
@@ -101,8 +112,7 @@ func (t *Txn) WasEverAllowed(c *charter.Charter, sender charter.ID) bool {
 	body, _ := t.outline()
 	firm := c.Member(sender).Firm
 	for version := c.Version(); version >= 0; version-- {
-		then := c.At(version)
-		if slices.ContainsFunc(then.Clients(), func(id charter.ID) bool { return then.Member(id).Firm == firm && body.IsAllowed(then, id) }) {
+		if isAllowedToFirm(&body, c.At(version), firm) {
 			return true
 		}
 	}

@@ -27,9 +27,12 @@ type Door struct {
 	// Forbids returns a denial of a transfer that the caller may not make. It may be nil.
 	Forbids func(*Transfer) error
 
-	// Name is the call's idempotency key, if it has one. Claim is then a Transact that nobody need log. See copies.go.
+	// Name is the call's idempotency key, if it has one. Claim is then a Transact that nobody need log, and Self the client that sends both. See copies.go.
 	Name  string
 	Claim func(session.Txn, func(*session.TxnResult, error))
+	Self  charter.ID
+
+	began uint64 // the revision at which a named call began, once a payer's claim has shown it
 }
 
 // Start makes transfers that have passed [Check], and gives their outcomes in the same order. Each payer's are judged in order, and different payers' at once.
@@ -88,8 +91,9 @@ type payer struct {
 	queue              []batch
 	done               func()
 
-	begun   claim
-	claimAt []byte // the record with which the copies of a named call agree, or nil
+	begun     claim
+	claimAt   []byte // the key with which the copies of a named call agree, or nil
+	hasJoined bool   // another copy came first, and both may pay
 }
 
 func (p *payer) take(o *Outcome) {
@@ -130,7 +134,7 @@ func (p *payer) payReachable() {
 				n.users.fail(n.err)
 			}
 		}
-		p.sendNext(grouped(slices.DeleteFunc(slices.Clone(p.allowed), func(o *Outcome) bool { return o.Err != nil }))...)
+		p.pay(p.allowed.open())
 	})
 	for _, n := range needs {
 		p.Probe([]byte(n.key), func(err error) {
@@ -153,6 +157,13 @@ func grouped(all batch) (queue []batch) {
 	return queue
 }
 
+func (o *Outcome) isOpen() bool { return o.Err == nil && o.found == nil }
+
+// open returns the transfers that have neither failed nor been found.
+func (b batch) open() batch {
+	return slices.DeleteFunc(slices.Clone(b), func(o *Outcome) bool { return !o.isOpen() })
+}
+
 func (b batch) fail(err error) {
 	for _, o := range b {
 		o.Err = err
@@ -168,7 +179,7 @@ func (p *payer) sendNext(first ...batch) {
 	}
 	b := p.queue[0]
 	p.queue = p.queue[1:]
-	p.Transact(b.txn(), func(r *session.TxnResult, err error) { p.conclude(b, r, err) })
+	p.Transact(p.once(b.txn()), func(r *session.TxnResult, err error) { p.conclude(b, r, err) })
 }
 
 // txn puts each payee's records directly before its credit. That tells its shard which of them to mark: see [reference.Txn.Records].
@@ -224,6 +235,8 @@ func (p *payer) conclude(b batch, r *session.TxnResult, err error) {
 		p.endShort(b, r)
 	case r.Branch == session.Else:
 		p.lookUp(b, func() { p.sendUnfound(b) })
+	case r.Repeated:
+		p.recallPaid(b)
 	default:
 		for _, o := range b {
 			o.State, o.Revision, o.made = Paid, r.Revision, r
@@ -255,7 +268,7 @@ func (p *payer) endShort(b batch, r *session.TxnResult) {
 	}
 	run, txn := rest[:count], Alone(next)
 	txn.If, p.queue = run.absent(), grouped(rest[count:])
-	p.Transact(txn, func(r *session.TxnResult, err error) {
+	p.Transact(p.once(txn), func(r *session.TxnResult, err error) {
 		switch {
 		case err == nil && run.lacksFunds(r):
 			p.endShort(run, r)
@@ -299,15 +312,25 @@ func (p *payer) sendUnfound(b batch) {
 func (d Door) lookUp(b batch, then func()) {
 	ended := afterAll(len(b), then)
 	for _, o := range b {
-		d.Get(session.Op{Kind: reference.Get, Key: []byte(o.transfer.Record)}, func(r *session.Result, err error) {
-			if o.Err = err; err == nil && r.Found {
-				if o.State, o.Revision, o.found = Taken, r.Revision, r; bytes.Equal(r.Value, o.transfer.Value()) {
-					o.State = Repeated
-				}
+		d.readRecord(o, func() {
+			if o.isOpen() && d.began != 0 {
+				d.lookForDelete(o, ended)
+			} else {
+				ended()
 			}
-			ended()
 		})
 	}
+}
+
+func (d Door) readRecord(o *Outcome, then func()) {
+	d.Get(session.Op{Kind: reference.Get, Key: []byte(o.transfer.Record)}, func(r *session.Result, err error) {
+		if o.Err = err; err == nil && r.Found {
+			if o.State, o.Revision, o.found = Taken, r.Revision, r; bytes.Equal(r.Value, o.transfer.Value()) {
+				o.State = Repeated
+			}
+		}
+		then()
+	})
 }
 
 // lookUpBarred ends transfers that this call will not send, for the reasons in their Errs. An earlier call may have made them.

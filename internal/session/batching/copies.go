@@ -1,20 +1,24 @@
 package batching
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A proxy or a caller may send one named call to several doors, and a copy may arrive after the caller has had another's answer. The records keep a payment from
-// being made twice. But "short" and "denied" leave no record, so a late copy would pay what the caller takes for unpaid.
+// A proxy or a caller may send one named call to several doors, and a copy may arrive after the caller has had another's answer.
+// Whatever a copy has answered must stay true, so no copy may rely on anything that can be undone: not on a record, which can be deleted, nor on a right.
 //
-// So for each payer the copies agree by two idempotency keys, which are stored with its first record, whatever the rights and the door's policy are. Each copy first claims `begun`,
-// and the one that gets it goes ahead. The other key decides between two cases, by whoever claims it first:
+// For each payer the copies agree by two idempotency keys, at a place that no grant moves. Each copy first claims `begun`, and so learns
+// the revision at which the call began. A payment is made only if its record has been absent ever since. So it is made once, and never after a conflict.
+//
+// "Short" and "denied" leave no record. For those the other key decides between two cases, by whoever claims it first:
 //
 //   - Before the first copy says "not paid", it claims that key as `closed`. No other copy then pays anything.
 //     It does so only if no payment is refused or in doubt, so a later copy knows that each absent record is unpaid for good.
@@ -38,42 +42,76 @@ func begunBy(transfers []Transfer) claim {
 }
 
 var (
-	errUnpaidBefore = errors.New("an earlier copy of this call found it short or denied: to try again, give a new idempotency key")
+	errUnpaidBefore = errors.New("an earlier copy of this call found it short, denied or invalid: to try again, give a new idempotency key")
 	errEnded        = errors.New("an earlier one has ended the call: to try again, give a new idempotency key")
+	errRecordGone   = fmt.Errorf("%w (its record has been deleted since this call began, so this copy paid nothing, but an earlier one may have: read the record's history)", session.ErrStaysUnknown)
 )
 
+// claimsPrefix begins the keys with which claims are stored. Nothing is written there.
+const claimsPrefix = "ledgerwatch:batches/"
+
+// placeOf returns the key for the claims about an account's payments. Its tag puts it on the account's shard, which they all need anyway.
+func placeOf(account string) []byte {
+	tag := cmp.Or(string(charter.Tag([]byte(account))), account)
+	return fmt.Appendf(nil, "%s{%s}%s", claimsPrefix, tag[:min(len(tag), reference.MaxKey-128)], wire.Sum([]byte(account)))
+}
+
+// places returns where the claims may lie, in the order to try. Rules 5 deny a claim to a firm with no right to its key, so the records may have to serve.
+// Those that the firm could use first come first, so that neither a grant nor the switch to rules 6 moves the claims.
+func (p *payer) places() (keys [][]byte) {
+	rest := [][]byte{placeOf(p.all[0].transfer.From)}
+	for _, o := range p.all {
+		rest = append(rest, []byte(o.transfer.Record))
+	}
+	union := p.Charter()
+	for version := 0; version <= union.Version() && len(rest) > 0; version++ {
+		rest = slices.DeleteFunc(rest, func(key []byte) bool {
+			isAllowed := session.MayClaim(union.At(version), union.Member(p.Self).Firm, key)
+			if isAllowed {
+				keys = append(keys, key)
+			}
+			return isAllowed
+		})
+	}
+	return keys
+}
+
+func (p *payer) name(part string) string { return wire.Sum([]byte(part + " " + p.Name)).String() }
+
 func (p *payer) claim(c claim, done func(*session.TxnResult, error)) {
-	p.Claim(session.Claim(p.claimAt, wire.Sum([]byte(c.key+" "+p.Name)).String(), []byte(c.body)), done)
+	p.Claim(session.Claim(p.claimAt, p.name(c.key), []byte(c.body)), done)
 }
 
 func (p *payer) begin() {
 	if p.Name == "" {
 		p.payReachable()
 	} else {
-		p.claimFrom(0)
+		p.claimAtFirstOf(p.places())
 	}
 }
 
-// claimFrom claims `begun` at a transfer's record. Rules 5 deny that to a firm with no right to the record, and then the next is tried.
-func (p *payer) claimFrom(i int) {
-	if i == len(p.all) {
+// claimAtFirstOf claims `begun` at the first of some places that is not denied.
+func (p *payer) claimAtFirstOf(places [][]byte) {
+	if len(places) == 0 { // so it may put no record either
 		p.claimAt = nil
 		p.payReachable()
 		return
 	}
-	p.claimAt = []byte(p.all[i].transfer.Record)
+	p.claimAt = places[0]
 	p.claim(p.begun, func(r *session.TxnResult, err error) {
 		switch {
 		case errors.Is(err, session.ErrDenied):
-			p.claimFrom(i + 1)
+			p.claimAtFirstOf(places[1:])
 		case errors.Is(err, session.ErrReused):
 			p.allowed.fail(err)
 			p.lookUpBarred(p.all, p.done)
 		case err != nil:
 			p.refuse(err)
 		case r.Repeated:
+			p.began = r.Revision
 			p.join()
 		default:
+			p.began = r.Revision
 			p.payReachable()
 		}
 	})
@@ -88,27 +126,91 @@ func (p *payer) join() {
 		case err != nil:
 			p.refuse(err)
 		default:
+			p.hasJoined = true
 			p.payReachable()
 		}
 	})
 }
 
-// recallClosed gives the outcomes that the first copy gave. It left unpaid each payment whose record has never been written.
+// pay sends some transfers. A copy that has joined looks first, as under rules 5 no shard can tell it of a deleted record.
+func (p *payer) pay(b batch) {
+	if !p.hasJoined {
+		p.sendNext(grouped(b)...)
+		return
+	}
+	p.lookUp(b, func() {
+		for _, o := range b {
+			if errors.Is(o.Err, session.ErrDenied) { // its transaction will find out
+				o.Err = nil
+			}
+		}
+		p.sendNext(grouped(b.open())...)
+	})
+}
+
+// recallClosed gives the outcomes that the first copy gave. It left unpaid each payment whose record has been absent since the call began.
 func (p *payer) recallClosed() {
 	p.allowed.fail(errEnded)
 	p.lookUpBarred(p.all, func() {
-		absent := slices.DeleteFunc(slices.Clone(p.allowed), func(o *Outcome) bool { return !errors.Is(o.Err, errEnded) })
-		ended := afterAll(len(absent), p.done)
-		for _, o := range absent {
-			p.Get(session.Op{Kind: reference.Get, Key: []byte(o.transfer.Record), Heads: true}, func(r *session.Result, err error) {
-				if err == nil && r.Heads.OfKey.Revision == 0 {
-					o.State, o.Err = Short, errUnpaidBefore
-				} else {
-					o.Err = doubtOf(errEnded, "its record may have been deleted")
-				}
-				ended()
-			})
+		for _, o := range p.allowed {
+			if errors.Is(o.Err, errEnded) {
+				o.State, o.Err = Short, errUnpaidBefore
+			}
 		}
+		p.done()
+	})
+}
+
+// once returns a transaction that takes its second branch if another copy has put one of its records, even one that is deleted by now.
+// Rules 5 have no such comparison. There an idempotency key stops each copy that sends the same transaction.
+func (p *payer) once(txn session.Txn) session.Txn {
+	union := p.Charter()
+	switch {
+	case p.began == 0:
+		return txn
+	case union.Rules() < charter.SixthRules:
+		txn.IdempotencyKey = p.name(wire.Sum(txn.Terms()).String())
+		return session.Tentative(txn)
+	}
+	for i, absent := range txn.If {
+		switch {
+		case !union.May(p.Self, charter.Write, absent.Key): // it could not put a deleted key
+		case union.May(p.Self, charter.Read, absent.Key):
+			txn.If[i] = session.AbsentSince(absent.Key, p.began)
+		default: // it may not learn when the key was deleted
+			txn.If[i] = session.AbsentSince(absent.Key, 0)
+		}
+	}
+	return txn
+}
+
+// lookForDelete follows a read that has found no record. If that has a later version, it reads it again, since another copy may just have put it.
+func (d Door) lookForDelete(o *Outcome, then func()) {
+	d.Get(session.Op{Kind: reference.Get, Key: []byte(o.transfer.Record), Heads: true}, func(r *session.Result, err error) {
+		if o.Err = err; err != nil || r.Heads.OfKey.Revision <= d.began {
+			then()
+			return
+		}
+		d.readRecord(o, func() {
+			if o.isOpen() {
+				o.Err = errRecordGone
+			}
+			then()
+		})
+	})
+}
+
+// recallPaid ends transfers whose very transaction another copy has made.
+func (p *payer) recallPaid(b batch) {
+	p.lookUp(b, func() {
+		for _, o := range b {
+			if o.isOpen() {
+				o.Err = session.ErrRecordLost
+			} else if errors.Is(o.Err, session.ErrDenied) {
+				o.Err = ErrRecordHidden
+			}
+		}
+		p.sendNext()
 	})
 }
 
@@ -116,6 +218,10 @@ func (p *payer) recallClosed() {
 func (p *payer) refuse(why error) {
 	p.all.fail(fmt.Errorf("%w (no payment was sent, as a step before them failed: %s)", session.ErrRefused, why.Error()))
 	p.done()
+}
+
+func isBeyondEveryCopy(err error) bool {
+	return errors.Is(err, ErrRecordHidden) || errors.Is(err, errRecordGone) || errors.Is(err, session.ErrInvalid)
 }
 
 // finish lets "not paid" stand only if no other copy can pay.
@@ -126,7 +232,7 @@ func (p *payer) finish() {
 		switch {
 		case o.State == Short || errors.Is(o.Err, session.ErrDenied):
 			unpaid = append(unpaid, o)
-		case o.State == Failed && !errors.Is(o.Err, ErrRecordHidden) && !slices.Contains(p.forbidden, o):
+		case o.State == Failed && !isBeyondEveryCopy(o.Err) && !slices.Contains(p.forbidden, o):
 			isFinal = false
 		}
 	}

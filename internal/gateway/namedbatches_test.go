@@ -1,0 +1,142 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/session/batching"
+)
+
+// barringFees returns two sets of rules that give no right under fees/. The second gives none to any key that it does not name.
+func barringFees() map[string][]charter.Rule {
+	all := []string{charter.Everyone}
+	return map[string][]charter.Rule{
+		"open by default": {{Prefix: "fees/"}},
+		"shut by default": {{Prefix: ""}, {Prefix: "acct/", Read: all, Write: all}, {Prefix: "pay/", Read: all, Write: all}, {Prefix: "day", Read: all, Write: all}},
+	}
+}
+
+func underEachRules(t *testing.T, test func(t *testing.T, rules func(*charter.Draft))) {
+	t.Parallel()
+	for _, rules := range []uint16{charter.FifthRules, charter.SixthRules} {
+		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) {
+			t.Parallel()
+			test(t, func(d *charter.Draft) { d.Rules = rules })
+		})
+	}
+}
+
+func TestUnderRules5TheRepeatOfANamedBatchPaysNothingAfterAGrant(t *testing.T) {
+	t.Parallel()
+	for name, access := range barringFees() {
+		t.Run(name, func(t *testing.T) {
+			u, g := serving(t, 1, underFifthRules, func(d *charter.Draft) { d.Access = access })
+			d := door{t, g}
+			d.openTheDay()
+			batch := []string{paying("fees/1", "a", "b", 1), paying("pay/1", "a", "b", 500)}
+			d.wantOutcomes("denied short", batch, gateway.IdempotencyHeader, "one")
+			d.want(200, "PUT", "/v1/kv/acct/a", "1000")
+			d.amend(u, charter.Change{Kind: charter.SetAccess})
+			eventually(t, "the shard has the amendment", func() bool { return d.send("PUT", "/v1/kv/fees/0", strings.NewReader("x")).code == 200 })
+			d.wantOutcomes("short short", batch, gateway.IdempotencyHeader, "one")
+			d.holds("acct/a", "1000")
+		})
+	}
+}
+
+func TestTheRepeatOfANamedBatchPaysNothingAfterTheSwitchToRules6(t *testing.T) {
+	t.Parallel()
+	for name, access := range barringFees() {
+		t.Run(name, func(t *testing.T) {
+			u, g := serving(t, 1, underFifthRules, func(d *charter.Draft) { d.Access = access })
+			d := door{t, g}
+			d.openTheDay()
+			batch := []string{paying("fees/1", "a", "b", 1), paying("pay/1", "a", "b", 500)}
+			d.wantOutcomes("denied short", batch, gateway.IdempotencyHeader, "one")
+			d.want(200, "PUT", "/v1/kv/acct/a", "1000")
+			d.amend(u, charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "6"})
+			c, claim := u.Client("c2"), session.Claim([]byte("fees/0"), "probe", []byte("probe"))
+			eventually(t, "the shard goes by rules 6", func() bool { _, err := c.Txn(labtest.Context(t), claim); return err == nil })
+			d.wantOutcomes("unknown short", batch, gateway.IdempotencyHeader, "one") // it may not read the first record
+			d.holds("acct/a", "1000")
+		})
+	}
+}
+
+func TestTheRepeatOfANamedBatchPaysNothingWhoseRecordWasDeleted(t *testing.T) {
+	underEachRules(t, func(t *testing.T, rules func(*charter.Draft)) {
+		_, g := serving(t, 4, rules)
+		d := door{t, g}
+		d.openTheDay()
+		d.put("pay/3", "void")
+		batch := []string{paying("pay/1", "a", "b", 1), paying("pay/2", "a", "b", 2), paying("pay/3", "a", "b", 4)}
+		d.wantOutcomes("ok ok conflict", batch, gateway.IdempotencyHeader, "one")
+		d.want(200, "DELETE", "/v1/kv/pay/1", "")
+		d.want(200, "DELETE", "/v1/kv/pay/3", "")
+		d.wantOutcomes("unknown ok unknown", batch, gateway.IdempotencyHeader, "one")
+		d.holds("acct/a", "97")
+		d.wantOutcomes("ok ok ok", batch, gateway.IdempotencyHeader, "two") // a new call may use those records again
+		d.holds("acct/a", "92")
+	})
+}
+
+// overtaken makes a named call of two payments. While its transaction is on its way, another copy pays, and a worker deletes the first record.
+func overtaken(t *testing.T, rules func(*charter.Draft), before func(door)) {
+	u, g := serving(t, 4, rules)
+	d, c := door{t, g}, u.Client("c5")
+	d.openTheDay()
+	transact := func(txn client.Txn, done func(*client.TxnResult, error)) { c.StartTxn(txn, time.Minute, done) }
+	held, ended := make(chan func(), 8), make(chan []batching.Outcome, 1)
+	batching.Door{
+		Name: "one", Self: u.Charter.Named("c5").ID, Charter: c.Charter, Now: time.Now, Claim: transact,
+		Probe:    func(_ []byte, done func(error)) { done(nil) },
+		Get:      func(get client.Op, done func(*client.Result, error)) { c.Start(get, time.Minute, done) },
+		Transact: func(txn client.Txn, done func(*client.TxnResult, error)) { held <- func() { transact(txn, done) } },
+	}.Start([]client.Transfer{{Record: "pay/1", From: "acct/a", To: "acct/b", Amount: 1}, {Record: "pay/2", From: "acct/a", To: "acct/b", Amount: 2}},
+		func(outcomes []batching.Outcome) { ended <- outcomes })
+	late := <-held
+	before(d)
+	d.wantOutcomes("ok ok", []string{paying("pay/1", "a", "b", 1), paying("pay/2", "a", "b", 2)}, gateway.IdempotencyHeader, "one")
+	d.want(200, "DELETE", "/v1/kv/pay/1", "")
+	d.want(200, "DELETE", "/v1/kv/pay/2", "")
+	late()
+	select {
+	case <-held:
+		t.Error("the late copy sends another transaction")
+	case <-ended:
+	}
+	d.holds("acct/a", "97")
+}
+
+func TestAnOvertakenCopyOfABatchPaysNothingWhoseRecordWasDeleted(t *testing.T) {
+	underEachRules(t, func(t *testing.T, rules func(*charter.Draft)) { overtaken(t, rules, func(door) {}) })
+}
+
+// The other copy then has only the first payment to make, and so sends another transaction.
+func payingTheSecond(d door) { d.wantOutcomes("ok", []string{paying("pay/2", "a", "b", 2)}) }
+
+func TestAnOvertakenCopyOfABatchPaysNothingThoughItIsSplitOtherwise(t *testing.T) {
+	t.Parallel()
+	overtaken(t, func(*charter.Draft) {}, payingTheSecond)
+}
+
+func TestUnderRules5AnOvertakenCopyOfABatchPaysNothingThoughItIsSplitOtherwise(t *testing.T) {
+	knownbug.Open(t, "named-batch-pays-twice under rules 5", `"94"`)
+	overtaken(t, underFifthRules, payingTheSecond)
+}
+
+func TestAnInvalidPaymentLeavesANamedBatchsOthersShort(t *testing.T) {
+	t.Parallel()
+	_, d := openAccounts(t, "10")
+	batch := []string{paying("pay/1", "a", "b", 50), strings.ReplaceAll(paying("pay/"+export.Reserved, "a", "b", 1), `\x00`, `\u0000`)}
+	d.wantOutcomes("short invalid", batch, gateway.IdempotencyHeader, "one")
+}
