@@ -66,5 +66,36 @@ Behind a proxy, a batch says `short` or `denied` only once no other copy of the 
 It costs a call behind nginx one more round trip to one shard for each payer, and another if any payment is short or denied. So it does a call with an idempotency key. Other calls pay nothing.
 While one of a payer's payments is refused or in doubt, such a call says `unknown` for its short ones too.
 
-**Still open.** A 403 leaves no idempotency record. So a late copy of a transaction that nginx has repeated can apply if an amendment grants the missing right meanwhile. Under rules 5 the same goes for [a batch whose firm has no right to a payer's first record](bugs/bug-named-batch-pays-after-a-grant.md). Such a batch can also pay [when it is repeated across the switch](bugs/bug-named-batch-pays-after-the-switch.md).
+Behind a proxy, [a 403 is final too](bugs/bug-late-copy-after-a-denial.md).
 A gateway's own policy denies a repeat with no look at it if the caller may not read its record, and through etcd's API always.
+
+## A named batch relies on nothing that can be undone
+
+Testers broke the two claims four times: by [a lost record](bugs/bug-named-batch-calls-a-paid-payment-short.md), [a grant](bugs/bug-named-batch-pays-after-a-grant.md), [the switch of rules](bugs/bug-named-batch-pays-after-the-switch.md) and [a deleted record](bugs/bug-named-batch-pays-twice.md).
+Each time a copy had relied on the present state of something that another may change: a record or a right. So both now go by their history, which only grows.
+
+**A payment is made only if its record has been absent since the call began.** The first claim gives every copy the same revision for that.
+
+|Option|Result|
+|---|---|
+|The first copy always closes the call|It does nothing if that copy dies, and costs every call a claim|
+|A later copy reads the record's history before it pays|Not enough. The first copy may be the late one, and a put and a delete fit between the look and the payment. It is kept for rules 5|
+|All transactions of a call have its idempotency key|Under rules 6 that is stored with the payer's account too, so the call's second transaction would be turned down|
+|Each has an idempotency key from its own text|It stops only a copy that splits the batch the same way. It is kept for rules 5, where a test with that race passes, and one with another split fails|
+|**A comparison that sees a delete**|Chosen, for rules 6. It takes the place of "absent", so a transaction is no longer, and leaves nothing more in the state. It passes both tests|
+
+That comparison tells when a key was deleted, so it needs the right to read. A firm that may only write asks for a key that was never written. One that may only create cannot put a deleted key anyway.
+
+**The claims lie where no grant moves them.**
+
+|Option|Result|
+|---|---|
+|At the first record|Rules 5 may deny that. Another batch under the same key goes unnoticed|
+|At the payer's account|A comparison waits for every add there|
+|Among the firm's leases|Those are on one shard, on which every batch would then depend. Access rules bind them too|
+|**At `ledgerwatch:batches/` with the payer's tag**|Chosen. It is on the payer's shard, nothing locks it, and no rule for records covers it|
+|Where a rule for all keys denies that under rules 5: say `unknown` for what is short|Such a union would never hear `short` behind nginx|
+|**There: at the record that the firm could use first,** by the charter's versions|Chosen. Grants and the switch only add later places|
+
+In such a union, under rules 5, the claims still move if the firm loses its right to that record, and there are none if it has a right to no record. A different batch with another first record goes unnoticed there, under rules 6 too.
+A rule that lets every firm read `ledgerwatch:batches/` does not help afterwards, since the place that was usable first stays.

@@ -141,7 +141,7 @@ type plan struct {
 // attempt reports whether the branch that it picked has been committed. It waits for room and for a lease's turn only once it
 // knows that this branch needs them, so a Txn that writes nothing, or whose shard is stopped, takes neither from others.
 func (p *plan) attempt(ctx context.Context, q *pb.TxnRequest) (isDone bool, err error) {
-	if p.succeeded, err = p.judge(ctx, q.Compare); err != nil {
+	if p.succeeded, err = p.judge(ctx, q); err != nil {
 		return false, err
 	}
 	if err := p.checkUntaken(q); err != nil {
@@ -306,17 +306,13 @@ func (p *plan) rely(ctx context.Context, keys ...[]byte) ([]*client.Result, erro
 	return found, err
 }
 
-func (p *plan) judge(ctx context.Context, comparisons []*pb.Compare) (allHold bool, err error) {
-	keys := make([][]byte, len(comparisons))
-	for i, c := range comparisons {
-		keys[i] = c.Key
-	}
-	found, err := p.leases.GetAll(ctx, keys)
+func (p *plan) judge(ctx context.Context, q *pb.TxnRequest) (allHold bool, err error) {
+	found, err := p.readCompared(ctx, q)
 	if err != nil {
 		return false, err
 	}
-	for i, c := range comparisons {
-		e := effectOf(found[i])
+	for i, c := range q.Compare {
+		e := found[i]
 		if !holds(c, e) {
 			p.txn.If = []client.Compare{keepsOutcome(c, e)}
 			return false, nil
@@ -324,6 +320,36 @@ func (p *plan) judge(ctx context.Context, comparisons []*pb.Compare) (allHold bo
 		p.txn.If = append(p.txn.If, keepsOutcome(c, e))
 	}
 	return true, nil
+}
+
+// readCompared reads the key of each comparison. After a recovery a version may be that of a lost write, and only the client knows when it is safe to compare.
+// So the keys are then read by a transaction that has the caller's own comparisons, and is refused just as the whole would be.
+func (p *plan) readCompared(ctx context.Context, q *pb.TxnRequest) (found []client.Effect, err error) {
+	var keys [][]byte
+	look := client.Txn{If: outlineOf(q).If}
+	for _, c := range q.Compare {
+		keys, look.Then = append(keys, c.Key), append(look.Then, client.Action{Kind: client.Get, Key: c.Key})
+	}
+	results, err := p.leases.GetAll(ctx, keys) // first, as it may bring news of a recovery
+	if err != nil {
+		return nil, err
+	}
+	union := p.client.Charter()
+	mayBeLost := func(c client.Compare) bool {
+		return c.CountsVersions() && union.NewestRecovery(union.ShardOf(c.Key)) != nil
+	}
+	if !slices.ContainsFunc(look.If, mayBeLost) {
+		for _, r := range results {
+			found = append(found, effectOf(r))
+		}
+		return found, nil
+	}
+	look.Else = look.Then
+	seen, err := p.client.Txn(ctx, look)
+	if err != nil {
+		return nil, err
+	}
+	return seen.Effects, nil
 }
 
 // keepsOutcome returns a comparison that holds of a key as it was found, and under which one of the caller's comes out the same.

@@ -122,3 +122,26 @@ func TestAGetOfThePastDoesNotDateTheOtherGetsOfItsTxn(t *testing.T) {
 		t.Errorf("it finds %d keys in the past and %d now, at revision %d; the second was put at %d", then, now, got.Header.Revision, newest)
 	}
 }
+
+func TestATxnInStepsTrustsNoVersionThatARestoreMayHaveLost(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	d, c, ctx := door{t, g}, dial(t, g, nil), labtest.Context(t)
+	d.put("kept", "old")
+	d.recoverShardOf(u, "new")
+	d.put("new", "another's")
+	held := must(c.Grant(ctx, 60))
+	for _, key := range []string{"new", "kept"} {
+		guard := etcd.Compare(etcd.Version(key), "=", 1)
+		_, whole := c.Txn(ctx).If(guard).Then(etcd.OpGet(key)).Commit()
+		if (whole != nil) != (key == "new") {
+			t.Fatalf("a plain guard on the version of %s gets %v", key, whole)
+		}
+		for _, op := range []etcd.Op{etcd.OpGet("n", etcd.WithPrefix()), etcd.OpDelete("x", etcd.WithPrefix()), etcd.OpPut(key, "mine", etcd.WithLease(held.ID))} {
+			if r, err := c.Txn(ctx).If(guard).Then(op).Commit(); fmt.Sprint(err) != fmt.Sprint(whole) || err == nil && !r.Succeeded {
+				t.Errorf("in steps the guard on %s gets %v, and whole %v", key, err, whole)
+			}
+		}
+	}
+	d.holds("new", "another's", "kept", "mine")
+}

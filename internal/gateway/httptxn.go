@@ -65,11 +65,11 @@ func (g *Gateway) serveTxn(w http.ResponseWriter, r *http.Request) *Problem {
 		}
 	})
 	if denial != nil && problem != nil && problem.Outcome != Unknown && problem.Outcome != Refused {
-		return denial
+		return c.finally(r, &txn, denial)
 	} else if problem != nil && problem.Reason == errReused.Reason {
-		return c.repeatAsWrite(w, &txn)
+		return c.finally(r, &txn, c.repeatAsWrite(w, &txn))
 	} else if problem != nil {
-		return problem
+		return c.finally(r, &txn, problem)
 	}
 	a := TxnAnswer{
 		Outcome: OK, Branch: result.Branch.String(), Succeeded: result.Branch == client.Then,

@@ -140,3 +140,12 @@ func TestAnInvalidPaymentLeavesANamedBatchsOthersShort(t *testing.T) {
 	batch := []string{paying("pay/1", "a", "b", 50), strings.ReplaceAll(paying("pay/"+export.Reserved, "a", "b", 1), `\x00`, `\u0000`)}
 	d.wantOutcomes("short invalid", batch, gateway.IdempotencyHeader, "one")
 }
+
+func TestWhereAllIsShutAnotherBatchUnderOneIdempotencyKeyIsInvalid(t *testing.T) {
+	knownbug.Open(t, "another batch under one key", `the outcomes are "short"`)
+	_, g := serving(t, 1, underFifthRules, func(d *charter.Draft) { d.Access = barringFees()["shut by default"] })
+	d := door{t, g}
+	d.openTheDay()
+	d.wantOutcomes("short", []string{paying("pay/1", "a", "b", 500)}, gateway.IdempotencyHeader, "one")
+	d.wantOutcomes("invalid", []string{paying("pay/2", "a", "b", 500)}, gateway.IdempotencyHeader, "one")
+}

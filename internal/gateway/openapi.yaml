@@ -201,7 +201,7 @@ paths:
       parameters:
         - name: Idempotency-Key
           in: header
-          description: A repeat under it makes no payment that was called short or denied.
+          description: A repeat under it makes no payment that was called unpaid, or whose record has been deleted since. Another batch under it is invalid for the payers that they share.
           schema: {type: string, minLength: 1, maxLength: 255}
       requestBody:
         required: true

@@ -339,20 +339,6 @@ func TestTheBooksBindABranchThatAComparedValueDoesNotTake(t *testing.T) {
 	door{t, open(t, u.config(t, "c2"))}.txn("then", fmt.Sprintf(text, issue))
 }
 
-func TestALateCopyOfADeniedPaymentPaysNothing(t *testing.T) {
-	knownbug.Open(t, "a late copy after a denial", "the late copy has paid")
-	u, g := serving(t, 1, func(d *charter.Draft) { d.Access = []charter.Rule{{Prefix: "pay/"}} })
-	d, payment := door{t, g}, fmt.Sprintf(recordedPayment, "", "1")
-	d.openTheDay()
-	d.want(403, "POST", gateway.TxnPath, payment, "Ledgerwatch-Request-Id", "one")
-	d.amend(u, charter.Change{Kind: charter.SetAccess})
-	eventually(t, "the shard has the amendment", func() bool { return d.send("GET", "/v1/kv/pay/1", nil).code == 404 })
-	eventually(t, "it takes writes by it", func() bool { return d.send("PUT", "/v1/kv/pay/2", strings.NewReader("x")).code == 200 })
-	if d.send("POST", gateway.TxnPath, strings.NewReader(payment), "Ledgerwatch-Request-Id", "one").code == 200 {
-		t.Error("the late copy has paid")
-	}
-}
-
 func TestAnotherBatchUnderOneIdempotencyKeyIsInvalid(t *testing.T) {
 	t.Parallel()
 	_, d := openAccounts(t, "0")

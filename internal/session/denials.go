@@ -29,20 +29,35 @@ func (s *Session) denialOf(q *reference.Request) error {
 	return s.denialOfTxn(&reference.Txn{Actions: []reference.Action{{Op: q.Op, Key: q.Key}}})
 }
 
-// denialOfAttempt returns the error of a transaction that was denied when a shard had some clock. A vote gives no reason, so it works that out.
-func (s *Session) denialOfAttempt(t *reference.Txn, clock reference.Time) error {
-	c := s.charter()
+var (
+	errConsentSpent      = errors.New("a consent has been used already, so the transaction has happened once")
+	errDeniedWithConsent = errors.New("a shard has voted against it, for one of these: its firm's quota is used up there, a write is forbidden, or a consent is spent. " +
+		"Only the history of its keys shows whether an earlier copy was paid")
+)
+
+// denial returns the error of an attempt that was denied. A vote gives no reason, so it works that out as far as it can.
+func (a *txnAttempt) denial() error {
+	s, c, t := a.s, a.s.charter(), &a.body
 	switch err := cmp.Or(t.CheckBooks(c), t.CheckConsents(s.checker), t.CheckConsenters(c)); {
 	case err != nil:
 		return deniedAs(err)
 	case len(t.Consents) == 0 || !t.IsAllowed(c, s.signer.Member):
 		return s.denialOfTxn(t)
-	case t.HasLapsedConsent(clock, s.eraOfDecider(t)):
+	case t.HasLapsedConsent(a.clock, s.eraOfDecider(t)):
 		return deniedAs(reference.ErrConsentLapsed)
-	case slices.ContainsFunc(t.Actions, func(a reference.Action) bool { return a.Op == reference.Put }):
-		return deniedAs(errors.New("either a consent has been used already, in which case the transaction has happened once, or a put may not be made"))
+	case a.hadNoObjection() && !t.HasLapsedConsent(t.Deadline, s.eraOfDecider(t)): // the decider then has no other ground
+		return deniedAs(errConsentSpent)
 	}
-	return deniedAs(errors.New("it seems that a consent has been used already, in which case the transaction has happened once"))
+	return deniedAs(errDeniedWithConsent)
+}
+
+// hadNoObjection reports whether every shard has voted in favour, and found nothing forbidden.
+func (a *txnAttempt) hadNoObjection() bool {
+	var tally reference.Tally
+	for _, p := range a.votes {
+		tally.Count(&a.body, a.shards, p.shard.id, p.first.answer.Result.Vote)
+	}
+	return tally.State == reference.Prepared && tally.HasAll(a.shards)
 }
 
 func deniedAs(reason error) error { return fmt.Errorf("%w (%w)", ErrDenied, reason) }

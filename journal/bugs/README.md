@@ -184,7 +184,11 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-lost-record-repeat-is-denied.md](bug-lost-record-repeat-is-denied.md): a record that a restore had lost let a denial stand.
 - [bug-named-batch-calls-a-paid-payment-short.md](bug-named-batch-calls-a-paid-payment-short.md): the repeat of a batch took a lost or deleted record for a short payment.
 - [bug-named-batch-pays-after-a-grant.md](bug-named-batch-pays-after-a-grant.md): a change of rights moved the claims by which a batch's copies agree.
-- [bug-named-batch-pays-after-the-switch.md](bug-named-batch-pays-after-the-switch.md): the switch to rules 6 moves those claims too (open).
+- [bug-named-batch-pays-after-the-switch.md](bug-named-batch-pays-after-the-switch.md): the switch to rules 6 moved those claims too.
+- [bug-named-batch-pays-twice.md](bug-named-batch-pays-twice.md): only a record, which can be deleted, kept a batch's repeat from paying.
+- [bug-late-copy-after-a-denial.md](bug-late-copy-after-a-denial.md): behind nginx, a copy of a denied write applied after a grant.
+- [bug-fresh-consent-is-called-used.md](bug-fresh-consent-is-called-used.md): the client guessed that a denied payment had been made.
+- [bug-leased-txn-trusts-a-lost-version.md](bug-leased-txn-trusts-a-lost-version.md): the gateway judged a guard on a version by itself.
 - [bug-leased-repeat-is-denied.md](bug-leased-repeat-is-denied.md): the denial of one step of an etcd Txn was passed on with no look at the record.
 - [bug-paid-consent-repeat-is-denied.md](bug-paid-consent-repeat-is-denied.md): a lapsed or spent consent hid that its payment was made.
 - [bug-revoked-consent-still-counts.md](bug-revoked-consent-still-counts.md): a revoked client's consent passed if it lent no right.

@@ -1,0 +1,24 @@
+# A late copy made a write that had got 403
+
+> **Current.** Mended under rules 6, and under rules 5 unless the firm has no right to the write's lowest key.
+
+A review of the rule that "not paid" must be final found it. It had a marked test, and no script.
+
+**How it showed.** nginx sent a payment to two gateways. One answered 403. An amendment granted the right, or the quota had room again, and the other copy then paid.
+
+**Cause.** A shard stores no idempotency record of a denial, since a denial is about one client.
+
+**Mend.** Behind a proxy, a gateway stores the write's idempotency key before it says 403, by a transaction that does nothing else. A later copy finds that, and gets 403 too. If another copy has ended first, the answer is "unknown". That goes for transactions, puts and deletes.
+
+|Option|Result|
+|---|---|
+|Shards store denials|It needs new rules, so it would do nothing under rules 5. A client with no rights could fill every shard that a transaction names|
+|Only a repeated request is made final|nginx works out its headers once, so a gateway cannot tell which try it has|
+|Every denial with an idempotency key is made final|A caller with no proxy may correct a denied request under the same key, and `TestAComparedValueLeavesAMemoOnlyWithItsOutcome` demands that|
+|The claim compares the lowest key|That is often an account, and a comparison waits for all its adds. At a quota every payment would do so. So the claim names an account by an add that never happens|
+
+**Cost.** A 403 behind nginx takes one more transaction, or two. A caller's own idempotency key is used up too, so its next try needs a new one.
+
+**Limits.** Under rules 5 the claim needs some right to the lowest key. A denial by a gateway's own policy is made final only for a transaction whose caller may read its record. Otherwise a caller with no rights could make the gateway write.
+
+**Tests.** `TestALateCopyOfADeniedPaymentPaysNothing`, `TestALateCopyOfADeniedPutPutsNothing` and `TestALateCopyOfAPaymentThatAQuotaDeniedPaysNothing`. `TestUnderRules5ALateCopyOfADeniedPutPutsNothing` is marked as open.
