@@ -5,7 +5,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// An add is blind if its client may not read the key.
+// An add is blind if its client may not read the key, or if it is a credit of a transaction that says so.
 //
 // Attack: that client adds until the sum would overflow, and so finds out the amount. Defence: each blind add is at most MaxBlindAdd, so that
 // even [MaxHolders] of them stay far from that. From the fourth rules on, a firm's committed ones come to at most maxBlindSum on each key.
@@ -25,7 +25,7 @@ func (a *Action) BlindAmount() int64 {
 
 // blindSum returns the key of a firm's sum, and what an action would make that, if the action counts.
 func (m *Machine) blindSum(t *turn, k *stake, a *Action) (key wire.Hash, sum int64, counts bool) {
-	if a.BlindAmount() == 0 || m.terms.Rules() < charter.FourthRules || m.terms.May(t.Txn.Client, charter.Read, a.Key) {
+	if a.BlindAmount() == 0 || m.terms.Rules() < charter.FourthRules || m.terms.May(t.Txn.Client, charter.Read, a.Key) && (!t.Txn.Blind || a.By < 0) {
 		return key, 0, false
 	}
 	key = kindBlindSum.mark(wire.Sum(wire.AppendCount(k.item[:], int(m.terms.Member(t.Txn.Client).Firm))))

@@ -85,7 +85,7 @@ func judgeBooks(r report, audits []audit) report {
 		return noVerdict(errors.New("the charter has no balanced prefix"))
 	}
 	revision := r.Exports[0].Revision
-	lines, isBalanced, isChecked := []string{fmt.Sprintf("The exports are genuine, and as of revision %d.", revision)}, true, true
+	lines, isBalanced, isChecked := []string{fmt.Sprintf("The exports are genuine, and as of revision %d. The books are those of amendment %d, which held when they were taken.", revision, r.Exports[0].Keys.Charter)}, true, true
 	for _, a := range audits {
 		if err := a.lack(); err != nil {
 			lines, isChecked = append(lines, fmt.Sprintf("NOT CHECKED: the book %q, as %v, with --revision %d.", a.Prefix, err, revision)), false

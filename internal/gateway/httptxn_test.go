@@ -239,3 +239,12 @@ func TestAKeyThatIsReservedForImportsCannotBePut(t *testing.T) {
 	d.want(400, "PUT", "/v1/kv/acct/x%00imported%20", "0", "If-None-Match", "*", gateway.IdempotencyHeader, "mine")
 	d.want(400, "PUT", "/v1/kv/acct/x%00imported%20", "0", "If-Match", fmt.Sprint(uint64(reference.StillAbsent))) // W1706
 }
+
+func TestACallersComparisonIsNotTakenForTheGatewaysLabel(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	made := door{t, g}.txn("then", `{"if": [{"key": "a", "is": "!=", "mod_revision": "-3"}], "then": [{"put": "a", "value": "1"}]}`)
+	if said := must(evidence.Judge(u.Charter, made.Receipt)).Text; !strings.Contains(said, "its comparisons held") {
+		t.Errorf("the verdict is %s", said)
+	}
+}

@@ -186,6 +186,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-named-batch-pays-after-a-grant.md](bug-named-batch-pays-after-a-grant.md): a change of rights moved the claims by which a batch's copies agree.
 - [bug-named-batch-pays-after-the-switch.md](bug-named-batch-pays-after-the-switch.md): the switch to rules 6 moved those claims too.
 - [bug-named-batch-pays-twice.md](bug-named-batch-pays-twice.md): only a record, which can be deleted, kept a batch's repeat from paying.
+- [bug-policy-leaves-a-balance-to-overflow.md](bug-policy-leaves-a-balance-to-overflow.md): the bound on blind credits knew only firms, and not callers.
+- [bug-comparison-is-taken-for-a-label.md](bug-comparison-is-taken-for-a-label.md): a verdict named the wrong branch.
 - [bug-late-copy-after-a-denial.md](bug-late-copy-after-a-denial.md): behind nginx, a copy of a denied write applied after a grant.
 - [bug-fresh-consent-is-called-used.md](bug-fresh-consent-is-called-used.md): the client guessed that a denied payment had been made.
 - [bug-leased-txn-trusts-a-lost-version.md](bug-leased-txn-trusts-a-lost-version.md): the gateway judged a guard on a version by itself.

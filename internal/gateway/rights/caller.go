@@ -160,3 +160,11 @@ func (c *Caller) act(a *session.Action, ifAbsent bool) error {
 	}
 	return nil
 }
+
+// CreditsBlindly reports whether a transaction adds a large amount to a key that the caller may not read. Enough of those would show the balance, by overflow.
+func (c *Caller) CreditsBlindly(t *session.Txn) bool {
+	isBlind := func(a session.Action) bool {
+		return a.Kind == reference.Add && (&reference.Action{By: a.By}).BlindAmount() > 0 && !c.read.Has(a.Key)
+	}
+	return c != nil && (slices.ContainsFunc(t.Then, isBlind) || slices.ContainsFunc(t.Else, isBlind))
+}

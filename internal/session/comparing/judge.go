@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -126,14 +125,6 @@ func always(key []byte) session.Compare {
 	return session.Compare{Key: key, Relation: reference.NotEqual, Number: -1}
 }
 
-// label is a comparison that holds, and tells whoever reads the receipt for which of the caller's branches a try stands.
-func label(key []byte, branch session.Branch) session.Compare {
-	if branch == session.Else {
-		return session.Compare{Key: key, Relation: reference.NotEqual, Number: evidence.StandsForElse}
-	}
-	return session.Compare{Key: key, Relation: reference.NotEqual, Number: evidence.StandsForThen}
-}
-
 func (j *judge) begin() {
 	switch terms := j.Charter(); {
 	case j.txn.IdempotencyKey == "":
@@ -161,8 +152,11 @@ func (j *judge) try(compares []session.Compare, actions []session.Action, branch
 		txn, ended = j.withMemo(session.Txn{If: compares, Then: actions}, branch), j.orReadAgain(ended)
 	}
 	labelled := txn
-	if labelled.If = append(slices.Clip(txn.If), label(compares[0].Key, branch)); labelled.Check() == nil {
+	if labelled.If = append(slices.Clip(txn.If), session.Label(compares[0].Key, branch)); labelled.Check() == nil {
 		txn = labelled
+	}
+	if session.IsBlind(&j.txn) {
+		txn = session.Blind(txn)
 	}
 	j.tries, j.triedAt = j.tries+1, j.Now()
 	j.Transact(txn, j.deadline, ended)
