@@ -78,6 +78,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [batches-of-payments.md](batches-of-payments.md): many payments in one transaction, each with its own outcome and receipt.
 - [the-deciding-shard.md](the-deciding-shard.md): why one named shard decides each transaction, and why the others still keep its outcome.
 - [faster-payments.md](faster-payments.md): the roofline of a payment, three rounds or four, and why its p99 is still missed.
+- [verdicts-on-payments.md](verdicts-on-payments.md): which known limits and leads on payments were mended, refuted or left.
 - [what-stops-a-repeat.md](what-stops-a-repeat.md): the marks of rules 6, a request's one identity, and when "not paid" may be said.
 - [what-a-restore-leaves-of-a-transaction.md](what-a-restore-leaves-of-a-transaction.md): why every participant keeps the idempotency record, and why no transaction is too old for `torn`.
 

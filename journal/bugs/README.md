@@ -186,7 +186,6 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-named-batch-pays-after-a-grant.md](bug-named-batch-pays-after-a-grant.md): a change of rights moved the claims by which a batch's copies agree.
 - [bug-named-batch-pays-after-the-switch.md](bug-named-batch-pays-after-the-switch.md): the switch to rules 6 moved those claims too.
 - [bug-named-batch-pays-twice.md](bug-named-batch-pays-twice.md): only a record, which can be deleted, kept a batch's repeat from paying.
-- [bug-policy-leaves-a-balance-to-overflow.md](bug-policy-leaves-a-balance-to-overflow.md): the bound on blind credits knew only firms, and not callers.
 - [bug-comparison-is-taken-for-a-label.md](bug-comparison-is-taken-for-a-label.md): a verdict named the wrong branch.
 - [bug-late-copy-after-a-denial.md](bug-late-copy-after-a-denial.md): behind nginx, a copy of a denied write applied after a grant.
 - [bug-fresh-consent-is-called-used.md](bug-fresh-consent-is-called-used.md): the client guessed that a denied payment had been made.
@@ -271,7 +270,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Accountability and security (A)
 
-- [bug-balance-found-by-overflow.md](bug-balance-found-by-overflow.md): some 8,000 large credits show a balance that the gateway's policy hides (open).
+- [bug-balance-found-by-overflow.md](bug-balance-found-by-overflow.md): some 8,000 large credits show a balance that the gateway's policy hides (open under rules 5).
 - [bug-clock-jump-leaves-honest-suspected.md](bug-clock-jump-leaves-honest-suspected.md): ledgers and garbage went by wall clocks, which left honest servers suspected, or kept garbage for a day.
 - [bug-crash-loses-access-log-lines.md](bug-crash-loses-access-log-lines.md): a crash lost the lines of acknowledged writes.
 - [bug-stale-listing-goes-unproven.md](bug-stale-listing-goes-unproven.md): a claim of another incarnation no longer counts, and under rules 6 it is proven.

@@ -1,6 +1,6 @@
-# A caller that may only add finds a balance by overflow
+# A caller that may only add found a balance by overflow
 
-> **Current.** Open.
+> **Current.** Mended under rules 6.
 
 **Found by** reasoning, while [a like bug](bug-receipt-shows-a-hidden-balance.md) was mended. It has no script.
 
@@ -8,10 +8,17 @@
 
 **Cause.** A shard bounds the sum of a firm's adds to a key that the firm may not read. It knows nothing of a gateway's callers.
 
-| Weighed, and not built | Why not |
-|---|---|
-| Sum each caller's adds in the gateway's memory | Each restart, and each other gateway, gives a new allowance |
-| Lower the largest add | Honest credits would be refused, and the attack only takes longer |
-| Have the request say that its add is blind, so that the shard counts it | This would mend it, and needs new rules |
+**Mend.** The gateway marks a transaction as *blind* if it credits over 2²⁴ to a key that its caller may not read. The shard then counts its credits in the firm's sum, by the same rule.
 
-**Test.** `TestACallerThatMayOnlyAddCannotMakeAnAccountOverflow` is marked.
+|Option|Why not|
+|---|---|
+|A sum in the gateway's memory|It would work under rules 5 too. But each restart and each further gateway gives a new allowance, and it is the design whose cost to honest payers was [H3363](bug-h3363-the-bound-on-blind-credits.md)|
+|A lower largest add|Honest credits would be refused, and the attack only takes longer|
+|A special floor on the add, which needs no new bit|It changes the request, so neither a consent nor an idempotency key would match|
+
+**Cost.** One item in the state for each firm and key with such a credit. All of a firm's blind callers share its 2⁶⁰ for a key, so one can use that up, or measure the others' large credits.
+
+**What no bound can mend.** Amounts have 64 bits, and a credit that does not fit must fail. So a balance that is within the allowed credits of the limit can be found, whatever the bound is, and a bound for all firms together would show each the others' credits.
+That leaves a balance of over 2⁶¹, several firms together, and 2³⁸ small adds. Balanced books prevent all three, as a credit then needs a debit.
+
+**Tests.** `TestACallerThatMayOnlyAddCannotMakeAnAccountOverflow`. Its account now has 2⁵⁶ of room beyond the bound, where it had 2⁵², since the bound leaves out the 32 adds that are under way. It fails without the mend, as its marked twin for rules 5 shows.

@@ -2,7 +2,7 @@
 
 > **Current.** Mended under rules 6, and under rules 5 unless the firm has no right to the write's lowest key.
 
-A review of the rule that "not paid" must be final found it. It had a marked test, and no script.
+It was found by reasoning, while [the same bug in batches](bug-short-payment-is-paid-behind-nginx.md) was mended. It had a marked test, and no script.
 
 **How it showed.** nginx sent a payment to two gateways. One answered 403. An amendment granted the right, or the quota had room again, and the other copy then paid.
 

@@ -1,23 +1,0 @@
-# A caller that could only add found a balance by overflow
-
-> **Current.** Mended under rules 6.
-
-An independent, model-run test of callers' rights found it. It had a marked test, and no script.
-
-**How it showed.** A gateway's policy let a program add to an account, and not read it. The program added 2⁵⁰ until that overflowed, and worked out the balance.
-
-**Cause.** Shards [bound a firm's blind credits](bug-a2221-balance-read-by-overflow.md). But this firm could read the account, and a shard knows no callers.
-
-**Mend.** The gateway marks a transaction as *blind* if it credits over 2²⁴ to a key that its caller may not read. The shard then counts its credits in the firm's sum, by the same rule.
-
-|Option|Why not|
-|---|---|
-|A sum in the gateway's memory|It would work under rules 5 too. But each restart and each further gateway gives a new allowance, and it is the design whose cost to honest payers was [H3363](bug-h3363-the-bound-on-blind-credits.md)|
-|A special floor on the add, which needs no new bit|It changes the request, so neither a consent nor an idempotency key would match|
-
-**Cost.** One item in the state for each firm and key with such a credit. All of a firm's blind callers share its 2⁶⁰ for a key, so one can use that up, or measure the others' large credits.
-
-**What no bound can mend.** Amounts have 64 bits, and a credit that does not fit must fail. So a balance that is within the allowed credits of the limit can be found, whatever the bound is, and a bound for all firms together would show each the others' credits.
-That leaves a balance of over 2⁶¹, several firms together, and 2³⁸ small adds. Balanced books prevent all three, as a credit then needs a debit.
-
-**Tests.** `TestACallerThatMayOnlyAddCannotMakeAnAccountOverflow`. Its account now has 2⁵⁶ of room beyond the bound, where it had 2⁵², since the bound leaves out the 32 adds that are under way. It fails without the mend, as its marked twin for rules 5 shows.
