@@ -45,6 +45,27 @@ Its refusals miss the aim of 100 ms. With a sixteenth of a core, even a calm cal
 
 One further run of "late" failed a third of all calls, near and far. It did not repeat in four runs. The cause was not found, and the host's own stalls were not yet recorded then.
 
+A sixth starved run is left out, as the host stalled while its capacity was measured.
+With uneven keys behind the narrow link, over 1% of the failures in seconds 2 to 4 still came at the time-out, as with the bound alone. Later they came within 8 ms.
+
+## What it costs
+
+These ran in turns. The last column also has [dated gets](dated-gets.md), so each get there costs what a put does.
+
+| | ead48d02 | This change | With dated gets too |
+|---|---|---|---|
+| Calm at 50 ms: median, ms | 92/75/67 | 86 | **136/136** |
+| Its p99, ms | 247/742/267 | 207 | 196/282 |
+| The burst: p99, s | .81/1.5/.41 | .68 | .76/.56 |
+| Calm at 2 ms: median and p99, ms | 27, 468 | | **36**, 108 |
+| Death: p99, s | .53/2.6/2.5/4.6/1.7 | 2.2/1.6/2.3/2.2 | 2.1/1.8/2.3 |
+| Slow: p99, s | 1.0/.48 | 1.2 | .31 |
+| Full servers, all puts: served at three times | 1,789/2,930/3,279 | 1,596/2,228/2,459/2,693/4,467 | |
+| The same, with 79% gets | 8,441 | | **6,289/6,459** |
+
+The aim was no more than a tenth worse. The runs spread too widely to show that. The figures in bold miss it, most likely for the dated gets.
+In three of five runs of this change on full servers, 6 to 71% of the calls failed 4 to 6 s after the overload. That was so in none of ead48d02's three, and in neither run with dated gets. The load was then 70% of a capacity that kept changing. Whether the host or the change caused it is not known.
+
 ## What failed
 
 | Try | What happened |
