@@ -126,9 +126,10 @@ func TestAGetOfThePastDoesNotDateTheOtherGetsOfItsTxn(t *testing.T) {
 func TestATxnInStepsTrustsNoVersionThatARestoreMayHaveLost(t *testing.T) {
 	t.Parallel()
 	u, g := serving(t, 1)
-	d, c, ctx := door{t, g}, dial(t, g, nil), labtest.Context(t)
+	d, c, ctx := door{t, g}, dial(t, g, nil), t.Context()
 	d.put("kept", "old")
-	d.recoverShardOf(u, "new")
+	u.restoreFromBackup(t, func() { d.put("new", "lost") })
+	eventually(t, "the key is lost", func() bool { return d.send("GET", "/v1/kv/new", nil).code == 404 })
 	d.put("new", "another's")
 	held := must(c.Grant(ctx, 60))
 	for _, key := range []string{"new", "kept"} {
