@@ -47,6 +47,20 @@ Shutting the door on it was tried. Its 2,000 callers then made 4,500 calls a sec
 
 A transaction that doubts a shard used to read its clock, each for itself. Beside a slow or paced shard, about 600 of a flood's 2,000 were outside the gate, and such reads used up the firm's share. They now [share one read](../internal/session/txndoubts.go).
 
+### A gate that is too wide for slow servers
+
+`payments-overload-collapses` still failed, with no change of epoch. Each of eight gateways let in up to 64 payments, and narrowed by one for each that ended late. By then seconds of work were under way, and nearly every attempt lapsed.
+Now the gate narrows to eight as soon as more are overdue than have lately ended, and to three while attempts lapse. Its door counts a payment when it is made, since none passes while the gate narrows, and that had looked like an outage.
+
+| Made a second | Before | After |
+|---|--:|--:|
+| Simulated servers that take 30, 10 and 4 a second from eight callers, offered ten times that | 39; 8.6; 1.7 | 46; 20; 8.1 |
+| 16 real servers and 600 shards that take 51, at three times that | 22, with 12% withheld | 72; 62 |
+
+In the last run, refusals had a p99 of 22 ms after 12 s. But 18% of all its refusals took over a second, and 75 epochs changed.
+The script's own shape, 24 servers and 2,000 shards, idles on 2.4 of these four cores. Before this change it failed in four runs, and passed in one whose capacity came out as 3 a second. The one run after it was void. A floor of two, without the early narrowing, did not help there.
+A guess at what is left: each payment keeps its record's shard awake for 11 s, which costs more than the payment.
+
 ## A share for each firm
 
 Equal turns do not help a lock. It passes on once in about three rounds, and a flood makes rounds ten times as long. But long rounds are also what serves the most calls, so no client should keep them short all the time.
@@ -63,6 +77,9 @@ A step shows that its client has met locks by naming an unusual decider, and tha
 | The peak fades during pacing | The least limit followed the limit down, to 4% |
 | **Both signs** | With four servers, none of the others' payments failed, and their median was 0.17 s |
 
+**The script itself, with eight servers, still fails more often than not.** Before any change, 46 and 64% of the others' payments failed. With both signs, 19, 20, 0, 26, 28 and 0% did, and with today's door 4 and 7%.
+The worse runs were those in which the flooder's door shut, and its callers' repeats took 1.4 cores. In the last two the others' plain payments still took two to four times as long, since the calm union already used 2.5 of the four cores.
+
 **What it costs.** The flooder made 42 to 233 payments a second in those runs, where it might have made about twice the larger figure. Some of its own payments then end with an unknown outcome.
 A rogue client can avoid the limit for its transactions by feigning waits, and is then where it was before. Servers cannot give back processor time that a flooding gateway takes on their own machine.
 
@@ -73,7 +90,7 @@ A rogue client can avoid the limit for its transactions by feigning waits, and i
 | Rival transactions starve, as at the racers' seed 42 | Not seen again. Seeds 0 to 8 and 42 pass, and the slowest of eight took 4.1 s. The other 54 were not run. Honest firms can still spend their allowances |
 | An account at its floor refuses late | **Open.** Of 4,000 payments at six times its capacity, 2,976 were refused at once and 377 late. Payments that wait for a lock leave the gate, and only keys that are put have a queue |
 | A few stopped shards fail payments that do not name them | **Open.** An earlier trace blamed the failover. Waiting transactions now send a stopped shard one read and not one each. It was not measured again |
-| Payments collapse on a crowded host | **Open.** See below |
+| Payments collapse on a crowded host | [Mended in part](#a-gate-that-is-too-wide-for-slow-servers). The runs among a million accounts were not repeated |
 | A transaction whose two rounds take over 1.5 s is always refused | **No fix** within promise 63. A shard cannot tell a slow coordinator from a dead one, so a lock that must end 2 s after a gateway's death cannot wait longer for a slow one. To extend a deadline would take a signed message to each shard, which is as slow. Only the half second for lagging clocks could be gained |
 | Keys stay locked while their decider is stopped, also when a rogue chose it (K23) | **No fix.** The decider may have committed and answered before it stopped. To release the key could then tear a payment, and the other shards see the same messages in both cases. A second decider only moves the problem: the decider is already three servers, and stops only beyond the promised faults |
 | A payer's debit stays held by the payee's stopped shard | The same argument, once that shard decides. It does so only under contention. [With the payer deciding](contended-shards-in-turn.md), 37 of the racers' payments were refused with no fault, so that was left |

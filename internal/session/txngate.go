@@ -36,8 +36,8 @@ var errGated = fmt.Errorf("%w (the union is sent more transactions than it can m
 // weight returns for how many plain payments an attempt counts.
 func (a *txnAttempt) weight() int { return max(len(a.parts)/plainActions, 1) }
 
-// leastGated may always be under way.
-const leastGated = 8
+// leastGated may be under way however slow they are, and leastInVain even if they miss their deadlines.
+const leastGated, leastInVain = 8, 3
 
 // hasRoom has some for a few in any case, but for fewer while attempts are late: the first few of all clients can be too many.
 func (g *txnGate) hasRoom() bool { return g.weight < max(int(g.ended), fewCalls-g.late) }
@@ -72,9 +72,6 @@ func (g *txnGate) enter(a *txnAttempt) {
 func (g *txnGate) release(now time.Duration) {
 	for len(g.waiting) > 0 && g.hasRoom() {
 		a := g.waiting[0].txnAttempt
-		if g.waiting[0].since < now {
-			g.door.Served(now)
-		}
 		g.waiting[0], g.waiting, g.passed = gated{}, g.waiting[1:], append(g.passed, gated{a, now})
 		g.weight += a.weight()
 		a.enqueue(0)
@@ -83,17 +80,24 @@ func (g *txnGate) release(now time.Duration) {
 
 func (g *txnGate) tick(now time.Duration) {
 	g.ended *= 1 - float64(TickEvery)/float64(lately(g.quickest))
+	overdue := 0
 	g.passed = slices.DeleteFunc(g.passed, func(a gated) bool {
 		switch took := now - a.since; {
 		case a.hasWaited: // for a lock, which says nothing of the load
 		case a.isOver || took > max(longestLife, 8*a.s.latency):
 			g.learn(a.txnAttempt, took, now)
 		case !a.isInOutage(now):
+			if took > lately(g.quickest) {
+				overdue += a.weight()
+			}
 			return false
 		}
 		g.weight -= a.weight()
 		return true
 	})
+	if float64(overdue) > max(g.ended, leastInVain) { // to wait until they have ended would let in seconds of work meanwhile
+		g.late = max(g.late, fewCalls-leastGated)
+	}
 	g.refuse(errGated, func(a gated) bool { return g.flow.hasOutlasted(a.since, a.deadline) || now >= a.deadline })
 	g.release(now)
 }
@@ -102,14 +106,19 @@ func (g *txnGate) tick(now time.Duration) {
 func (g *txnGate) learn(a *txnAttempt, took, now time.Duration) {
 	isDecided, hasLapsed := a.isOver && a.tally.IsDecided(), a.tally.Cause == reference.CauseLate
 	switch {
-	case hasLapsed || took > lately(g.quickest):
-		g.late = min(g.late+a.weight(), fewCalls-leastGated)
+	case hasLapsed:
+		g.late = min(g.late+a.weight(), fewCalls-leastInVain)
+	case took > lately(g.quickest):
+		g.late = min(g.late+a.weight(), max(g.late-1, fewCalls-leastGated))
 	case took <= lately(g.quickest)/2:
 		g.late = max(g.late-a.weight(), 0)
 	}
 	if isDecided {
 		g.flow.goesOn(now)
 		g.flow.took = took
+	}
+	if isDecided && !hasLapsed && len(g.waiting) > 0 { // and not when one passes, since none does while the gate narrows
+		g.door.Served(now)
 	}
 	if isDecided && !hasLapsed {
 		// A slow one earns less, or the gate would grow without end when all its attempts end together.

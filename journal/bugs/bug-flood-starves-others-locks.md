@@ -1,6 +1,6 @@
 # One firm's flood fails the other firms' payments that need a lock
 
-> **Current.** Mended, as far as servers can. It is a case of H3404.
+> **Current.** Mended in part: the marked test passes, but the script still fails in most runs on four full cores. It is a case of H3404.
 
 **Found by** an independent, model-run test, with the script `flood-starves-others-locks`.
 

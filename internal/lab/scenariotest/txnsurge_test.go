@@ -46,3 +46,17 @@ func TestThreeTimesTheCapacityInTransactionsIsShedAndEnds(t *testing.T) {
 		})
 	}
 }
+
+// The payments that a gate lets through at first are many times what these servers can end before their deadlines.
+func TestASuddenOverloadOfSlowServersWastesLittle(t *testing.T) {
+	t.Parallel()
+	s, made := newScarce(t), new(int)
+	s.slowDown(7)
+	next := func() session.Txn { return session.Txn{Then: s.paymentAmong("c1", 1000)} }
+	capacity := s.capacityFor(txnStream{stream{client: "c1"}, next}, 8, 4*second)
+	s.Wait(4 * second)
+	_, served := s.offerFromBoth(next, 10*capacity, 10*second, made)
+	if t.Logf("of a capacity of %d, %d are made in 10 s", capacity, served); served < 9*capacity {
+		t.Error("that is less than nine tenths")
+	}
+}

@@ -76,7 +76,7 @@ func (d *Door) Admits(l Load, timeout, now time.Duration) bool {
 	return !isFull
 }
 
-// Served notes that the first in the queue has left it after a wait.
+// Served notes that a transaction has had its turn while others wait.
 func (d *Door) Served(now time.Duration) {
 	took := min(now-d.movedAt, d.longestTurn())
 	fade := math.Exp(-float64(took) / float64(max(paceOver, paceTurns*d.pace())))
