@@ -87,6 +87,8 @@ A rogue client can avoid the limit for its transactions by feigning waits, and i
 
 | Suspicion | Verdict |
 |---|---|
+| `pay-overload` fails other firms' payments | **Open,** and out of CI. It held in four runs of four on four cores, and in three of six with the checker on the union's two. Each of those failed one payment of 745 to 901, an etcd STM's, with its time over |
+| Payments fall to a quarter beside `gateway-abandons` | Not seen in four runs. It used to fail once in six and was never traced, so that proves little, and it stays out of CI |
 | Rival transactions starve, as at the racers' seed 42 | Not seen again. Seeds 0 to 8 and 42 pass, and the slowest of eight took 4.1 s. The other 54 were not run. Honest firms can still spend their allowances |
 | An account at its floor refuses late | **Open.** Of 4,000 payments at six times its capacity, 2,976 were refused at once and 377 late. Payments that wait for a lock leave the gate, and only keys that are put have a queue |
 | A few stopped shards fail payments that do not name them | **Open.** An earlier trace blamed the failover. Waiting transactions now send a stopped shard one read and not one each. It was not measured again |

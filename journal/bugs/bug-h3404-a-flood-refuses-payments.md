@@ -1,6 +1,6 @@
 # H3404: a flood gets payments refused
 
-> **Current.** Open. No fix was tried, and no Go test shows it.
+> **Current.** Open, but rarer since [servers pace a flood](../doors-and-shares.md): three runs of ten each failed one payment.
 
 **Found by** the check from outside, in the first runs of `pay-overload`, at 6230474f.
 
