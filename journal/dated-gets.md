@@ -35,7 +35,7 @@ Gets of one key that begin between two batches still share a request.
 | Case | What a get does |
 |---|---|
 | The leader dates too low, or has no time | The client waits for the shard to be settled through the floor, and reads again |
-| Two members have no time | The answer stands, since the shard takes no write |
+| Two members have no time | The answer stands, since the shard takes no write. Through etcd's API it waits, as other shards may |
 | The gateway has no time | It reads directly. A get under way begins again, since followers may no longer take its entry |
 | The same, through etcd's API, while the members have the time | It waits, and is refused. A header would stand still while others write. A member of etcd without a quorum refuses too |
 | The leader speaks protocol 8 | Gets with no header read directly, as three round trips each could overload an upgrade |

@@ -20,8 +20,8 @@ type dating uint8
 
 const (
 	undated        dating = iota
-	datedIfCheap          // unless this session lacks the time, or the leader's program cannot date a get
-	datedIfAnyTime        // unless the members lack the time, so that nobody can be writing
+	datedIfCheap          // unless this session or the members lack the time, or the leader's program cannot date a get
+	datedIfAnyTime        // unless both lack the time. While either has it, others may be writing
 )
 
 // Dated returns an operation as a client makes it by default. It changes only a get of a value that is not [Op.Undated].
@@ -32,7 +32,7 @@ func Dated(op Op) Op {
 	return op
 }
 
-// AtPresent returns a dated get for a caller that goes on to read other keys at the result's Index. So it waits if only this session lacks the time.
+// AtPresent returns a dated get for a caller that goes on to read other keys at the result's Index. So it waits if only this session, or only the shard, lacks the time.
 func AtPresent(get Op) Op {
 	get.dating = datedIfAnyTime
 	return get
@@ -89,7 +89,7 @@ func (g *datedGet) order(floor reference.Time) {
 		switch {
 		case errors.Is(err, errTimeLapsed):
 			g.begin()
-		case err != nil, result.Index >= uint64(floor), !result.membersKnowTime():
+		case err != nil, result.Index >= uint64(floor), g.op.dating == datedIfCheap && !result.membersKnowTime():
 			g.done(result, err)
 		default: // the leader speaks protocol 8, has no time, or dates its entries early
 			g.settle(floor)

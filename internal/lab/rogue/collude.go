@@ -56,7 +56,8 @@ func (r *Rogue) collude(suits func(answer) bool) conduct {
 	}
 	return conduct{
 		answer: func(a answer) bool {
-			if r.now() < readyAt || a.call == nil || !suits(a) || !changeValue(&a) {
+			leads := a.vouches[0].By.Seal.Server == r.self.Server // a follower passes replies back too
+			if r.now() < readyAt || !leads || a.call == nil || !suits(a) || !changeValue(&a) {
 				return false
 			}
 			vouches := *a.vouches

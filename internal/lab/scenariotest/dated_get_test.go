@@ -84,12 +84,16 @@ func TestDatedGetsGoOnAsTheCouncillorsDie(t *testing.T) {
 	}
 }
 
-func TestADatedGetGoesOnWhileOnlyItsGatewayHearsTheCouncillors(t *testing.T) {
+func TestAShardWithoutTheTimeServesGetsButGivesNoOldHeader(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
 		s.dropTimeFor(s.Charter().Servers())
 		s.Wait(3 * second)
-		if _, err := s.try(bob, session.AtPresent(get("k")), second); err != nil {
+		if _, err := s.try(bob, session.Dated(get("k")), second); err != nil {
 			s.Error(err)
+		}
+		began := s.Wall()
+		if got, err := s.try(bob, session.AtPresent(get("k")), 3*second); err == nil {
+			s.Errorf("a header is %v old", began.Sub(reference.Time(got.Index).Wall()))
 		}
 		s.Tamper(nil)
 	})
