@@ -21,7 +21,7 @@ Each mend was taken out by a plant, and seeds were run from 1 until one broke a 
 | [ghost-consents-block-a-failover](bugs/bug-ghost-consents-block-a-failover.md) | 243 |
 | [longer-base-blocks-a-founding](bugs/bug-longer-base-blocks-a-founding.md) | None of 207, before the last change to the habits. It takes three steps in one order |
 
-With all mends in, 1,302 seeds kept every promise, and so did 95 with payments and readers. A seed takes a second or two of one core. It has found no new bug so far.
+With all mends in, 1,302 seeds kept every promise, and so did 95 with payments and readers. A seed takes a second or two of one core. Later seeds found [one new bug](bugs/bug-a-retired-councillor-is-never-told.md), in their storm.
 The habits were written and weighted by someone who knew these bugs, so the table overstates what it would find of others.
 
 ## Wrong turns
@@ -48,6 +48,8 @@ Habits that were aimed at these stalls found next to nothing at first. The stori
 - **Two stories under one seal are one story.** A member passed its report on, and the other took that as the newest. Each now has a seal of its own. The two honest members are also cut apart for a second at times, so that their pair has a mark.
 - **The storm had often exposed it, or cost it the lead.** In half of the seeds it now waits for the storm to end.
 - **As a candidate it was seldom asked,** since another ranked higher. The others are now cut off for a second, and it draws habits that need no seat.
+
+With the new habits and no plant, 1600 seeds from 2,000 on kept every promise. The aim was 10,000, but the machine was full.
 
 ## What it lacks
 

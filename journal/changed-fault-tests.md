@@ -82,7 +82,7 @@ Five model-run readers, none of whom wrote the changes, read the existing tests 
 
 **The plant `two-stories`** had to be noticed by one of the random rogue's 2,000 seeds that end in 3. One did at 103c1a49, and none at 5e1ba075. The rogue still finds it, but rarely: of the seeds from 0, at 415, 865, 1706 and 1978, which all keep their promises without the plant. So any shift of the random stream could fail CI after 13 minutes. The plant is now aimed at `TestTwoMembersCloseThoughEachIsToldToLeaveItToTheOther`, which notices it at 19 seeds of 20, and must at the one that CI plays. That guards the mend more surely, but **it demands less of the random rogue:** nothing in CI now shows that it can find this bug. Its habits should tell two stories more often, and then the search can come back.
 
-**The search is back.** The random rogue has [a habit for that](a-random-rogue.md#making-it-find-more), and the plant `two-stories` must again be noticed by a seed that ends in 3. The scenario stays, as `two-stories-scripted`.
+**The search is back.** The random rogue has [a habit for that](a-random-rogue.md#making-it-find-more), and the plant `two-stories` must again be noticed by a seed that ends in 3. A scenario stays, as `two-stories-scripted`. After later changes to the policy that one noticed the plant at only 5 seeds of 8, and not at the one that CI plays. So the plant is aimed at the case of `TestTwoMembersCloseThoughTheThirdTellsEachAnotherStory` in which a follower complains, which notices it at all 8.
 A seed that breaks a promise with a plant and also without it used to be passed over in silence. That now fails the test.
 
 **Three rules of closing were taken out, to see whether any test notices.** A waiver without the leader's vouch, and a signature that is matched whatever its base, were each caught. The check of an inherited watermark in `fitsEpoch` was not caught by the tests of watermarks and closings,

@@ -425,6 +425,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-h3790-a-backup-warns-of-sleeping-shards.md](bug-h3790-a-backup-warns-of-sleeping-shards.md): open; the backup of an idle server warns of shards that lack nothing.
 - [bug-h3401-a-slanderer-holds-up-a-drain.md](bug-h3401-a-slanderer-holds-up-a-drain.md): a rogue at home kept a draining server seated. Open if the rogue keeps its own seat.
 - [bug-pauses-restart-every-wait.md](bug-pauses-restart-every-wait.md): a peer that kept holding a server up was never complained of.
+- [bug-a-retired-councillor-is-never-told.md](bug-a-retired-councillor-is-never-told.md): one that was cut off as its key was rotated never handed over the time.
 - [bug-forced-into-a-block.md](bug-forced-into-a-block.md): the council took a survivor's watermark, and an amendment that stops the time.
 - [bug-h3790-a-backup-warns-of-sleeping-shards.md](bug-h3790-a-backup-warns-of-sleeping-shards.md): the backup of an idle server warned of shards that lacked nothing.
 - [bug-h3401-a-slanderer-holds-up-a-drain.md](bug-h3401-a-slanderer-holds-up-a-drain.md): open; a rogue at home keeps a draining server seated.

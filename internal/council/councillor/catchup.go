@@ -64,11 +64,23 @@ func (n *Node) onTip(from transport.Peer, f *frame.Tip) {
 	if f.Asks {
 		n.host.Send(from, n.tip(false))
 	}
+	version := 0
 	if f.Certificate != nil {
+		version = f.Certificate.Version
 		n.observe(f.Certificate)
 	}
+	n.tellIfRetired(from, version)
 	n.countEndorsements()
 	n.catchUp()
+}
+
+// tellIfRetired gives a councillor the amendments after a version, if they have retired it. Nobody else speaks to one that
+// was cut off meanwhile, and the new councillors may need it to hand over the time.
+func (n *Node) tellIfRetired(from transport.Peer, version int) {
+	c := n.newest.Charter()
+	if version < c.Version() && !slices.Contains(c.Councillors(), from.Member) && n.canAfford(from) {
+		n.answer(from, n.decisions(version, nil))
+	}
 }
 
 // hasQuorum reports whether something holds for enough of the other councillors in force to make a quorum.

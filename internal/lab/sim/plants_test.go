@@ -135,7 +135,7 @@ var plants = []plant{
 	aimed("inherit-watermark", "TestNoWriteIsSmuggledBelowAWatermark", before(closer, "next := epoch.Epoch{", "watermark = 0")),
 	aimed("on-roll", "TestAMemberRestsOnAWatermarkOnlyIfItsLedgerNamesIt/with_none", always("internal/server/member/claims.go", "«m.isOnRoll()»")),
 	aimed("true-roll", "TestAFollowerTakesNoRollButItsEpochs", always("internal/server/member/ledger.go", "«!hasFalseRoll»")),
-	aimed("waive-led", "TestNoRogueCloserHasAWatermarkWaived/it_follows", always(closer, "«c.peers[seat].hasShown(entries[len(entries)-1].Point())»")),
+	aimed("waive-led", "TestNoRogueCloserHasAWatermarkWaived/it_follows.*", always(closer, "«c.peers[seat].hasShown(entries[len(entries)-1].Point())»")),
 	aimed("waive-inherited", "TestNoCloserHasAnInheritedWatermarkWaived/inherited", never("internal/server/member/ledger.go", "«e.Time < m.epoch.Watermark»")),
 	aimed("same-base", "TestAShardIsFoundedThoughARogueSignsALongerFirstBase", edit{closer, "h.by.Seal.Process == signer && «h.Next == *next»", "(BUG && h.Next.Seats == next.Seats && h.Next.Era == next.Era || ", ")"}),
 
@@ -145,7 +145,7 @@ var plants = []plant{
 	stalling("fresh-pings", 6, never(returns, "«p.met.before > since»"), never(returns, "«p.restarted.before != 0»")),
 	stalling("ghost-consents", 3, before("internal/server/member/standing.go", "p.consent = chain.Authenticator{}", "p.asked.since = now")),
 	stalling("two-stories", 3, neverDeadlocked),
-	aimed("two-stories-scripted", "TestTwoMembersCloseThoughEachIsToldToLeaveItToTheOther", neverDeadlocked),
+	aimed("two-stories-scripted", "TestTwoMembersCloseThoughTheThirdTellsEachAnotherStory/3_true", neverDeadlocked),
 
 	// Old disks.
 	without("knows-empty", 8, always(member, "case «m.srv.IsHeirOf(e.Seats[seat].Incarnation)»")),
