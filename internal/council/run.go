@@ -117,6 +117,7 @@ func (p *process) tick(ctx context.Context) (err error) {
 	for err == nil && ctx.Err() == nil {
 		p.locked(func() {
 			p.node.Tick()
+			p.log.SetSyncTime(p.node.SyncTime())
 			err = p.node.Err()
 		})
 		select {

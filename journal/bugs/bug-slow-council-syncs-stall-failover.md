@@ -18,3 +18,23 @@ Each figure after is of one run. That for 200 ms is of the first version, with t
 `TestAProposerIsWaitedForAsLongAsItsSyncsTake` shows the rule. The script passes with its syncs of 100 ms.
 
 The first version kept the longest recent time, and halved it only at each vote. A second model-run test found that one councillor's old stall then made a later failover take 11 s (`old-stall-slows-a-failover`). A time now counts only for ten seconds, and only if two votes in a row took it.
+
+## Under five seconds
+
+We delayed every councillor's syncs by 200 ms with `strace`, on a file system in memory, killed a server, and logged each vote. The thirty syncs were not all needed.
+
+1. **The first round was always lost.** A council that had been idle for ten seconds had no measure of its syncs, and gave the proposer 250 ms. It now also goes by the syncs of its table, which has servers' newest seals. Those are its own, and one stall does not count.
+2. **Each vote synced its log's folder.** It now does only if the names there have changed.
+3. **Each tick synced those seals, and heard nothing meanwhile.** With syncs as long as a tick, that was nearly always. Ticks now wait three times as long as the last sync took, up to 0.6 s.
+
+| Build | The slowest put, s; four kills each |
+|---|---|
+| Before | 6.2; 3.9; 6.1; 4.1 |
+| With 2 and 3 | 4.6; 4.7; 4.7; 4.9 |
+| **With all** | 3.4; 3.6; 3.2; 3.5 |
+
+The second kill of each pair came within ten seconds of a vote in the first row, which is most likely why it was quicker.
+
+**Cost.** On a slow disk a councillor that crashes may forget 0.6 s more of a server's seals. What is left is about fifteen syncs in a row, so from 300 ms a sync a call still takes 5 s.
+
+**Tests.** `TestACouncillorWithASlowDiskSeldomSyncsAndKnowsHowLongThatTakes`, and the last case of `TestAProposerIsWaitedForAsLongAsItsSyncsTake`.

@@ -53,7 +53,8 @@ type Log struct {
 	begun    chan councillor.Term // the newest term that Run has not seen
 	failed   chan error
 	wanted   atomic.Bool
-	abstains atomic.Bool // as of the chain's last beat
+	abstains atomic.Bool  // as of the chain's last beat
+	syncTime atomic.Int64 // a time.Duration
 	wake     chan struct{}
 	heard    sync.Map // a charter.ID to the time.Time of its last message
 
@@ -98,6 +99,9 @@ func (l *Log) Want(wanted bool) {
 		offer(l.wake, struct{}{})
 	}
 }
+
+// SetSyncTime says how long a sync on this disk takes. A log that was idle has no measure of its own, and would give up on the first proposer.
+func (l *Log) SetSyncTime(d time.Duration) { l.syncTime.Store(int64(d)) }
 
 // Abstains implements [councillor.Log].
 func (l *Log) Abstains() bool { return l.abstains.Load() }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,7 @@ type signer struct {
 	db      dbm.DB
 	failed  chan error
 	wal     string       // the file of the write-ahead log, which the library syncs before it asks for a signature
+	named   []string     // its files, when their names were last synced
 	floor   atomic.Int64 // it signs nothing at this height or below
 	last    signed
 	givenUp atomic.Int64 // the last height at which it signs no more, or 0
@@ -102,13 +104,20 @@ func (s *signer) sign(next signed, stamp *time.Time, encode func() []byte) ([]by
 	return s.key.Sign(s.last.Bytes)
 }
 
-// recordWithLog first syncs the names of the log's files, which the library does not.
+// recordWithLog first syncs the names of the log's files, which the library does not. A rotation always adds a name, so an unchanged list needs no sync.
 func (s *signer) recordWithLog(next signed) (err error) {
 	if next.Logged, err = sizeOfWAL(s.wal); err != nil {
 		return err
 	}
-	if err := durable.SyncDir(filepath.Dir(s.wal)); err != nil {
+	files, err := walFiles(s.wal)
+	if err != nil {
 		return err
+	}
+	if len(files) == 0 || !slices.Equal(files, s.named) {
+		if err := durable.SyncDir(filepath.Dir(s.wal)); err != nil {
+			return err
+		}
+		s.named = files
 	}
 	return s.record(next)
 }

@@ -28,7 +28,7 @@ func TestAProposerIsWaitedForAsLongAsItsSyncsTake(t *testing.T) {
 		if err := s.SignVote("chain", &pb.Vote{Type: kind, Height: 1}); err != nil {
 			t.Fatal(err)
 		}
-		return s.proposalWait(s.recordedAt)
+		return s.proposalWait(s.recordedAt, 0)
 	}
 	if wait := vote(pb.PrevoteType); wait != proposeWait {
 		t.Errorf("after one slow sync, a proposer has %v", wait)
@@ -36,7 +36,10 @@ func TestAProposerIsWaitedForAsLongAsItsSyncsTake(t *testing.T) {
 	if wait := vote(pb.PrecommitType); wait < 5*sync {
 		t.Errorf("with syncs of %v, a proposer has %v", sync, wait)
 	}
-	if wait := s.proposalWait(s.recordedAt.Add(time.Minute)); wait != proposeWait {
+	if wait := s.proposalWait(s.recordedAt.Add(time.Minute), 0); wait != proposeWait {
 		t.Errorf("a minute after slow syncs, a proposer has %v", wait)
+	}
+	if wait := s.proposalWait(s.recordedAt.Add(time.Minute), sync); wait < 5*sync {
+		t.Errorf("after a minute with no vote, and with other syncs of %v, a proposer has %v", sync, wait)
 	}
 }

@@ -19,17 +19,17 @@ const (
 	gossipFor    = 100 * time.Millisecond // and for how long after anything has happened
 )
 
-// From its last vote to its proposal, a proposer syncs for about as long as it takes to record recordsInProposal votes.
-// What that has taken counts for tookLasts, and makes a wait of at most as long.
-const recordsInProposal, tookLasts = 5, 10 * time.Second
+// From its last vote to its proposal, a proposer makes about syncsInProposal syncs.
+// What it has taken to record a vote counts for tookLasts, and makes a wait of at most as long.
+const syncsInProposal, tookLasts = 9, 10 * time.Second
 
-// proposalWait returns how long a proposer has in the first round. The others' disks are taken to be like this councillor's,
-// which no rogue can slow. One stall says nothing of them, and nor does one that is over.
-func (s *signer) proposalWait(now time.Time) time.Duration {
-	if now.Sub(s.recordedAt) > tookLasts {
-		return proposeWait
+// proposalWait returns how long a proposer has in the first round, given what other syncs here take. The others' disks are taken to be
+// like this councillor's, which no rogue can slow. One stall says nothing of them, and nor does one that is over.
+func (s *signer) proposalWait(now time.Time, sync time.Duration) time.Duration {
+	if now.Sub(s.recordedAt) <= tookLasts {
+		sync = max(sync, min(s.took[0], s.took[1]))
 	}
-	return max(proposeWait, min(recordsInProposal*min(s.took[0], s.took[1]), tookLasts))
+	return max(proposeWait, min(syncsInProposal*sync, tookLasts))
 }
 
 // roomIn returns the bytes of proposals for a block. The proposer must send it to all others within a round, or it is thrown away.
@@ -77,7 +77,7 @@ func (c *chain) nudge() error {
 // height everyone gets time again, because a proposal can also come by way of others.
 func (c *chain) setProposeWait() {
 	round, validators := c.core.Round, c.core.Validators
-	c.settings.TimeoutPropose = c.signer.proposalWait(time.Now())
+	c.settings.TimeoutPropose = c.signer.proposalWait(time.Now(), time.Duration(c.log.syncTime.Load()))
 	if c.core.TriggeredTimeoutPrecommit { // the round is ending
 		round, validators = round+1, validators.CopyIncrementProposerPriority(1)
 	} else if c.core.Step > rounds.RoundStepNewRound {

@@ -73,6 +73,7 @@ type Node struct {
 	deposits map[charter.ID][]deposit
 	spent    map[account]int // in this second
 	nextTip  time.Duration
+	syncs    syncs
 
 	abstainerUntil time.Duration // another councillor has lately said that it abstains
 }
@@ -145,7 +146,7 @@ func (n *Node) Closed(to transport.Peer) {
 
 // Tick is called each [TickEvery].
 func (n *Node) Tick() {
-	if !n.sync() {
+	if n.state == stopped || n.syncs.isDue(n.host.Now()) && !n.sync() {
 		return
 	}
 	now := n.host.Now()
@@ -250,8 +251,12 @@ func (n *Node) send(to charter.ID, f frame.Frame) { n.host.Send(transport.Peer{M
 
 // sync makes all that was written durable, and reports whether the node may go on.
 func (n *Node) sync() bool {
+	began, hasWritten := n.host.Now(), n.disk.Pending() > 0
 	if err := disk.CommitAndSync(n.disk); err != nil {
 		n.stop(fmt.Errorf("the councillor's disk has failed: %w", err))
+	}
+	if hasWritten {
+		n.syncs.note(began, n.host.Now())
 	}
 	return n.state != stopped
 }

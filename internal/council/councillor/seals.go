@@ -18,7 +18,7 @@ type deposit struct {
 
 func depositKey(head chain.Head) []byte { return head.Seal.Process.Append([]byte{depositRow}) }
 
-// deposit keeps a genuine seal. The next tick syncs it.
+// deposit keeps a genuine seal. A tick soon syncs it.
 func (n *Node) deposit(from transport.Peer, head chain.Head) {
 	held, next := n.deposits[head.Seal.Server], deposit{head: head}
 	if len(held) > 0 {
