@@ -84,6 +84,9 @@ Each time a copy had relied on the present state of something that another may c
 |Each has an idempotency key from its own text|It stops only a copy that splits the batch the same way. It is kept for rules 5, where a test with that race passes, and one with another split fails|
 |**A comparison that sees a delete**|Chosen, for rules 6. It takes the place of "absent", so a transaction is no longer, and leaves nothing more in the state. It passes both tests|
 
+A script tried this on real processes, for 25 s under each version of the rules and through the switch. It sent three copies of each batch of three payments within a second, while a worker kept deleting the records and funding the payer.
+Before the mend, 2,100 of 3,528 results were of a payment that was made twice, or were false. After it none of 4,185 was, though 2,273 were `unknown`, as the worker left few records to find. It did not meet the race that rules 5 still have. The cost was not timed, as the machine was crowded.
+
 That comparison tells when a key was deleted, so it needs the right to read. A firm that may only write asks for a key that was never written. One that may only create cannot put a deleted key anyway.
 
 **The claims lie where no grant moves them.**

@@ -149,3 +149,14 @@ func TestWhereAllIsShutAnotherBatchUnderOneIdempotencyKeyIsInvalid(t *testing.T)
 	d.wantOutcomes("short", []string{paying("pay/1", "a", "b", 500)}, gateway.IdempotencyHeader, "one")
 	d.wantOutcomes("invalid", []string{paying("pay/2", "a", "b", 500)}, gateway.IdempotencyHeader, "one")
 }
+
+func TestUnderRules5TheRepeatOfABatchWithNoRightToAnyKeyPaysNothingAfterAGrant(t *testing.T) {
+	knownbug.Open(t, "named-batch-pays-after-a-grant where all is shut", `the outcomes are "ok"`)
+	u, g := serving(t, 1, underFifthRules, func(d *charter.Draft) { d.Access = barringFees()["shut by default"] })
+	d, batch := door{t, g}, []string{paying("fees/1", "a", "b", 1)}
+	d.openTheDay()
+	d.wantOutcomes("denied", batch, gateway.IdempotencyHeader, "one")
+	d.amend(u, charter.Change{Kind: charter.SetAccess})
+	eventually(t, "the shard has the amendment", func() bool { return d.send("PUT", "/v1/kv/fees/0", strings.NewReader("x")).code == 200 })
+	d.wantOutcomes("short", batch, gateway.IdempotencyHeader, "one")
+}

@@ -1,6 +1,6 @@
 # A late copy made a write that had got 403
 
-> **Current.** Mended under rules 6, and under rules 5 unless the firm has no right to the write's lowest key.
+> **Current.** Mended for the charter's denials, but under rules 5 only if the firm has some right to the write's lowest key. Open for most denials by a gateway's policy.
 
 It was found by reasoning, while [the same bug in batches](bug-short-payment-is-paid-behind-nginx.md) was mended. It had a marked test, and no script.
 
@@ -15,10 +15,12 @@ It was found by reasoning, while [the same bug in batches](bug-short-payment-is-
 |Shards store denials|It needs new rules, so it would do nothing under rules 5. A client with no rights could fill every shard that a transaction names|
 |Only a repeated request is made final|nginx works out its headers once, so a gateway cannot tell which try it has|
 |Every denial with an idempotency key is made final|A caller with no proxy may correct a denied request under the same key, and `TestAComparedValueLeavesAMemoOnlyWithItsOutcome` demands that|
+|Under rules 5, say "unknown" if the claim is denied|Every plain mistake of rights behind nginx would be a 504, which its caller repeats for ever|
+|Under rules 5, claim with some other key|Each later copy would have to look there too. Where a rule shuts all keys by default, there is no such key|
 |The claim compares the lowest key|That is often an account, and a comparison waits for all its adds. At a quota every payment would do so. So the claim names an account by an add that never happens|
 
 **Cost.** A 403 behind nginx takes one more transaction, or two. A caller's own idempotency key is used up too, so its next try needs a new one.
 
-**Limits.** Under rules 5 the claim needs some right to the lowest key. A denial by a gateway's own policy is made final only for a transaction whose caller may read its record. Otherwise a caller with no rights could make the gateway write.
+**Limits.** Under rules 5 the claim needs some right to the lowest key. A denial by a gateway's own policy is made final only for a transaction whose caller may read its record. Otherwise a caller with no rights could make the gateway write, and use up the idempotency keys of other programs.
 
-**Tests.** `TestALateCopyOfADeniedPaymentPaysNothing`, `TestALateCopyOfADeniedPutPutsNothing` and `TestALateCopyOfAPaymentThatAQuotaDeniedPaysNothing`. `TestUnderRules5ALateCopyOfADeniedPutPutsNothing` is marked as open.
+**Tests.** `TestALateCopyOfADeniedPaymentPaysNothing`, `TestALateCopyOfADeniedPutPutsNothing` and `TestALateCopyOfAPaymentThatAQuotaDeniedPaysNothing`. `TestUnderRules5ALateCopyOfADeniedPutPutsNothing` and `TestALateCopyOfAPutThatAPolicyDeniedPutsNothing` are marked as open.
