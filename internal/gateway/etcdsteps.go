@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -105,28 +107,36 @@ func (r *rpc) transactInSteps(q *pb.TxnRequest, reply func(*pb.TxnResponse) prot
 		room := r.Account().Claim()
 		defer room.Release()
 		var p *plan
-		err := lease.Retry(ctx, func() (bool, error) {
-			p = &plan{rpc: r, room: &room}
-			return p.attempt(ctx, q)
+		var response *pb.TxnResponse
+		err := lease.Retry(ctx, func() (isDone bool, err error) {
+			p = &plan{rpc: r, room: &room, mayFence: slices.ContainsFunc(slices.Concat(q.Success, q.Failure), deletesRange)}
+			if isDone, err = p.attempt(ctx, q); isDone {
+				response, err = p.respond(ctx)
+			}
+			if err != nil && !p.hasWritten && explainSteps(r.OnlyReads, err).Outcome == Compacted && !namesRevision(p.branch) {
+				return false, nil // a recovery has come since the gateway chose one
+			}
+			return isDone, err
 		})
-		if err != nil {
-			return nil, r.confirmDenial(ctx, q, err)
-		}
-		response, err := p.respond(ctx)
 		switch {
 		case err == nil:
 			return reply(response), nil
-		case p.txn.Writes():
+		case p.hasWritten:
 			return nil, Unknown.Because("outcome unknown only in part: the Txn has applied at revision %d, but its ranges could not be read (%v)", p.revision, err)
 		}
 		return nil, r.confirmDenial(ctx, q, err)
 	})
 }
 
+func namesRevision(branch []*pb.RequestOp) bool {
+	return slices.ContainsFunc(branch, func(op *pb.RequestOp) bool { return op.GetRequestRange().GetRevision() > 0 })
+}
+
 // A plan is one attempt at such a Txn.
 type plan struct {
 	*rpc
 	room      *share.Claim // for the listings that follow the commit
+	mayFence  bool
 	succeeded bool
 	branch    []*pb.RequestOp
 	txn       client.Txn
@@ -134,8 +144,9 @@ type plan struct {
 	starts    []int                     // where each request's actions begin, and then where they end
 	past      map[int]*pb.RangeResponse // by request
 
-	revision uint64 // of the commit, and until then of any listing
-	effects  []client.Effect
+	revision   uint64 // of the commit, and until then of any listing
+	effects    []client.Effect
+	hasWritten bool
 }
 
 // attempt reports whether the branch that it picked has been committed. It waits for room and for a lease's turn only once it
@@ -145,6 +156,9 @@ func (p *plan) attempt(ctx context.Context, q *pb.TxnRequest) (isDone bool, err 
 		return false, err
 	}
 	if err := p.checkUntaken(q); err != nil {
+		return false, err
+	}
+	if err := p.checkLocksAreOwn(ctx, branchOf(q, !p.succeeded)); err != nil {
 		return false, err
 	}
 	p.branch = branchOf(q, p.succeeded)
@@ -293,7 +307,7 @@ func (p *plan) commit(txn client.Txn) (isDone bool, err error) {
 		return false, err
 	}
 	p.describe(drafted{result, &txn}, false)
-	p.revision, p.effects = result.Revision, result.Effects
+	p.revision, p.effects, p.hasWritten = result.Revision, result.Effects, txn.Writes()
 	return true, nil
 }
 
@@ -314,10 +328,10 @@ func (p *plan) judge(ctx context.Context, q *pb.TxnRequest) (allHold bool, err e
 	for i, c := range q.Compare {
 		e := found[i]
 		if !holds(c, e) {
-			p.txn.If = []client.Compare{keepsOutcome(c, e)}
+			p.txn.If = []client.Compare{p.guardFor(c, e)}
 			return false, nil
 		}
-		p.txn.If = append(p.txn.If, keepsOutcome(c, e))
+		p.txn.If = append(p.txn.If, p.guardFor(c, e))
 	}
 	return true, nil
 }
@@ -359,13 +373,31 @@ func keepsOutcome(q *pb.Compare, found client.Effect) client.Compare {
 	case q.Target == pb.Compare_VALUE, q.Target == pb.Compare_LEASE:
 	case q.Target == pb.Compare_CREATE, c.Number <= 0: // only a delete can change that
 		return client.Compare{Key: c.Key, Target: client.CreateRevision, Number: int64(found.Created)}
-	case q.Target == pb.Compare_MOD && c.Holds(&found):
+	case c.Holds(&found):
 		return c
-	case q.Target == pb.Compare_MOD && c.Relation == client.Equal:
+	case c.Relation == client.Equal:
 		c.Relation = client.NotEqual
+		return c
+	case c.Relation == client.NotEqual:
+		c.Relation = client.Equal
+		return c
+	case c.Relation == client.Less:
+		c.Relation, c.Number = client.Greater, c.Number-1
+		return c
+	case c.Relation == client.Greater && c.Number < math.MaxInt64:
+		c.Relation, c.Number = client.Less, c.Number+1
 		return c
 	}
 	return lease.Unchanged(q.Key, found.Revision)
+}
+
+// guardFor is [keepsOutcome], except that a transaction behind a fence can compare no version.
+func (p *plan) guardFor(q *pb.Compare, found client.Effect) client.Compare {
+	guard := keepsOutcome(q, found)
+	if p.mayFence && guard.Target == client.Version {
+		return lease.Unchanged(q.Key, found.Revision)
+	}
+	return guard
 }
 
 func holds(q *pb.Compare, e client.Effect) bool {
@@ -409,6 +441,9 @@ func (p *plan) addPut(ctx context.Context, q *pb.PutRequest) error {
 		old := effectOf(found[0])
 		switch {
 		case !old.Found:
+			if id != 0 && !p.isTxn { // outside a Txn, etcd looks for a put's lease before its key
+				p.leased[id] = nil
+			}
 			return cmp.Or(p.checkLeases(ctx), rpctypes.ErrGRPCKeyNotFound)
 		case q.IgnoreLease && old.Lease != 0 && !p.leases.HasOwn(found[0]):
 			return Denied.Because("denied: the key's lease is another firm's")
@@ -496,9 +531,9 @@ func (p *plan) listAtCommit(ctx context.Context, number int) (*pb.RangeResponse,
 	}
 	var got *pb.RangeResponse
 	var problem *Problem
-	_ = lease.Retry(ctx, func() (isDone bool, _ error) { // after a write, a refusal is waited out. The last one says why that was in vain
+	_ = lease.Retry(context.WithoutCancel(ctx), func() (isDone bool, _ error) { // the last refusal says why waiting was in vain
 		got, problem = p.gatherIn(p.room, q)
-		return problem == nil || problem.Outcome != Refused || !p.txn.Writes() || p.Gone(), nil
+		return problem == nil || problem.Outcome != Refused || !p.mayWaitToList(), nil
 	})
 	if problem != nil {
 		return nil, problem
@@ -506,6 +541,14 @@ func (p *plan) listAtCommit(ctx context.Context, number int) (*pb.RangeResponse,
 	p.revision = cmp.Or(p.revision, uint64(got.Header.Revision))
 	got.Header = p.header(p.revision)
 	return got, nil
+}
+
+// mayWaitToList reports whether a Txn waits out the refusal of a listing. One that has written does so for as long as its caller waits,
+// who would otherwise hear of a failure while it holds a lock. Beyond the call's own time, that takes a gateway which is not cut off.
+func (p *plan) mayWaitToList() bool {
+	const answerWithin = 500 * time.Millisecond
+	callerWaits := p.Deadline.IsZero() || time.Until(p.Deadline) > answerWithin
+	return p.hasWritten && !p.Gone() && (time.Now().Before(p.deadline) || callerWaits && p.client.Isolation() == client.InTouch)
 }
 
 func countDeleted(response *pb.DeleteRangeResponse, actions []client.Action, effects []client.Effect) {

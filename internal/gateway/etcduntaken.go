@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -24,6 +26,24 @@ func (p *plan) checkUntaken(q *pb.TxnRequest) error {
 		return nil
 	}
 	return client.ErrDenied
+}
+
+// checkLocksAreOwn looks at the locks that a branch would have taken. Go's client names a lock's key by its lease's ID, and takes a key
+// of that name for its own. But two firms may choose the same ID, and would then both hold the lock.
+func (p *plan) checkLocksAreOwn(ctx context.Context, untaken []*pb.RequestOp) error {
+	for _, op := range untaken {
+		put := op.GetRequestPut()
+		if put.GetLease() == 0 || !bytes.HasSuffix(put.Key, fmt.Appendf(nil, "/%x", put.Lease)) {
+			continue
+		}
+		found, err := p.leases.GetAll(ctx, [][]byte{put.Key})
+		if err != nil {
+			return err
+		} else if session.LeaseIn(found[0].Salt) == put.Lease && !p.leases.HasOwn(found[0]) {
+			return Invalid.Because("another firm has that lock's key, under a lease with the same ID: let the gateway draw the ID")
+		}
+	}
+	return nil
 }
 
 // confirmDenial lets the denial of a Txn in steps stand only if one that went whole would be denied too: its records must be seen to be absent.

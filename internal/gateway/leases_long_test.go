@@ -4,16 +4,23 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/metadata"
 
+	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // Three firms share a lock, while each kind of fault strikes a gateway and then a server for longer than the holders' leases.
@@ -59,5 +66,176 @@ func TestLongNoTwoHoldersPassAGuardedWriteUnderKillsPausesAndCuts(t *testing.T) 
 	cancel()
 	workers.Wait()
 	t.Logf("%d holders, of which the guard stopped %d", turns.Load(), evictions.Load())
+	checkCounts(t, judge, began)
+}
+
+// A herd is many leases, and their holder. Unlike Go's client, that gives none up while it gets no answer.
+type herd struct {
+	*etcd.Client
+	term          time.Duration
+	renewed, lost atomic.Int64
+}
+
+// keep grants some leases, and renews them on one stream three times a term, until ctx ends.
+func (h *herd) keep(ctx context.Context, count int, granted func()) {
+	var ids []int64
+	var mu sync.Mutex
+	var grants errgroup.Group
+	defer grants.Wait()
+	grants.Go(func() error {
+		defer granted()
+		for n := 0; n < count && ctx.Err() == nil; {
+			if grant, err := h.Grant(ctx, int64(h.term.Seconds())); err == nil {
+				mu.Lock()
+				ids, n = append(ids, int64(grant.ID)), n+1
+				mu.Unlock()
+			}
+		}
+		return nil
+	})
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		h.renewUntilBroken(ctx, func() []int64 {
+			mu.Lock()
+			defer mu.Unlock()
+			return slices.Clone(ids)
+		})
+	}
+}
+
+func (h *herd) renewUntilBroken(ctx context.Context, ids func() []int64) {
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, "3.6"))
+	defer cancel()
+	stream, err := pb.NewLeaseClient(h.ActiveConnection()).LeaseKeepAlive(ctx)
+	if err != nil {
+		return
+	}
+	go func() {
+		for ; ctx.Err() == nil; _ = lab.Sleep(ctx, h.term/3) {
+			for _, id := range ids() {
+				_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: id}) // Recv has the reason
+			}
+		}
+	}()
+	for answer, err := stream.Recv(); err == nil; answer, err = stream.Recv() {
+		if h.renewed.Add(1); answer.TTL <= 0 {
+			h.lost.Add(1)
+		}
+	}
+}
+
+// Each fault lasts for longer than the leases. Meanwhile three firms pass a lock round.
+func TestLongTenThousandLeasesOutlastAnOverloadALostGatewayAStoppedShardAndAStalledCouncil(t *testing.T) {
+	labtest.Long(t)
+	const streams, each, term, fault = 100, 100, 15 * time.Second, 20 * time.Second
+	s := labtest.Stage(t, lab.Config{Terms: lab.Terms{Firms: 4, Servers: 4, Shards: 4, Clients: 1, Retention: 30 * time.Second, History: time.Minute}})
+	m, second, address := s.Manifest(), s.LoadClients()[0], labtest.Address(t)
+	firm := s.Charter.Named(second).Firm
+	first := m.Gateways[slices.IndexFunc(m.Gateways, func(g lab.Gateway) bool { return g.Firm == s.Charter.FirmName(firm) })]
+	ctx, cancel := context.WithCancel(t.Context())
+	var running, granting sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() {
+		said, _, _ := s.Exec(ctx, "ledgerwatch", "gateway", "--charter", s.CharterFile(), "--key", s.KeyFile(second), "--data", s.DataDir(second), "--etcd", address, "--http", labtest.Address(t))
+		if ctx.Err() == nil {
+			t.Errorf("the second gateway has ended: %s", said)
+		}
+	})
+
+	h, judge := &herd{Client: failingOver(t, first.Etcd, address), term: term}, failingOver(t, m.Gateways[3].Etcd)
+	began := must(judge.Put(ctx, "count", "0 0")).Header.Revision
+	must(failingOver(t, address).Put(labtest.Context(t), "ready", ""))
+	granting.Add(streams)
+	for range streams {
+		running.Go(func() { h.keep(ctx, each, granting.Done) })
+	}
+	granting.Wait()
+	var turns, evictions atomic.Int64
+	for _, g := range m.Gateways[1:] {
+		c := failingOver(t, g.Etcd)
+		running.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+				holdLock(ctx, c, &turns, &evictions)
+			}
+		})
+	}
+	settle := func(after string) {
+		seen, renewed := turns.Load(), h.renewed.Load()
+		s.Eventually("renewals and the lock to go on after "+after, func() error {
+			if turns.Load() < seen+3 || h.renewed.Load() < renewed+4*streams*each {
+				return fmt.Errorf("there were %d turns and %d renewals", turns.Load()-seen, h.renewed.Load()-renewed)
+			}
+			return nil
+		})
+		if lost := h.lost.Load(); lost > 0 {
+			t.Fatalf("after %s, %d renewals have found their leases ended", after, lost)
+		}
+	}
+
+	flood, endFlood := context.WithTimeout(ctx, fault)
+	defer endFlood()
+	var served, failed atomic.Int64
+	for i := range 20_000 {
+		running.Go(func() {
+			for flood.Err() == nil {
+				call, end := context.WithTimeout(flood, time.Second)
+				_, err := h.Put(call, fmt.Sprint("flood/", i%100), "")
+				map[bool]*atomic.Int64{true: &served, false: &failed}[err == nil].Add(1)
+				<-call.Done()
+				end()
+			}
+		})
+	}
+	<-flood.Done()
+	t.Logf("of the flood, %d puts were served and %d failed", served.Load(), failed.Load())
+	settle("an overload")
+
+	prefix := []byte(s.Charter.LeasesOf(firm))
+	var members, councillors []string
+	for _, id := range must(s.Client(lab.Observer).Get(ctx, prefix)).Signed().Epoch.Seats.Servers() {
+		members = append(members, s.Charter.Called(id))
+	}
+	for _, c := range m.Councillors {
+		councillors = append(councillors, c.Name)
+	}
+	for _, f := range []struct {
+		name        string
+		victims     []string
+		begin, undo func(string) error
+	}{
+		{"a gateway's loss", []string{"gateway-" + first.Firm}, s.Kill, s.Start},
+		{"a stop of the leases' shard", members, s.Pause, s.Resume},
+		{"a stall of the councillors", councillors, s.Pause, s.Resume},
+	} {
+		for _, victim := range f.victims {
+			s.Must(f.begin(victim))
+		}
+		time.Sleep(fault)
+		for _, victim := range f.victims {
+			s.Must(f.undo(victim))
+		}
+		settle(f.name)
+	}
+
+	// Only versions outlast the ledger's retention, so a disk levels off if renewals leave none.
+	terms := client.Range{Span: reference.Prefix(append(prefix, "term/"...)), Limit: client.MaxLimit, KeysOnly: true}
+	versions := func() (leases int, sum uint64) {
+		for wanted, more := terms, true; more; {
+			page := must(s.Client(lab.Observer).Range(ctx, wanted))
+			for _, r := range page.Records {
+				leases, sum = leases+1, sum+r.Version
+			}
+			wanted, more = page.Next, page.More
+		}
+		return leases, sum
+	}
+	_, before := versions()
+	settle("a calm")
+	if leases, after := versions(); leases < streams*each || after > before {
+		t.Errorf("%d leases are left, and their versions have gone from %d to %d", leases, before, after)
+	}
+	cancel()
+	running.Wait()
+	t.Logf("%d renewals, and %d holders, of which the guard stopped %d", h.renewed.Load(), turns.Load(), evictions.Load())
 	checkCounts(t, judge, began)
 }

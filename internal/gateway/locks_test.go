@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
 	"google.golang.org/grpc/codes"
 
 	"quayside.example/ledgerwatch/charter"
@@ -107,6 +111,7 @@ func TestATxnWithARangeDependsOnlyOnWhatItCompares(t *testing.T) {
 	for _, compare := range []etcd.Cmp{
 		etcd.Compare(etcd.CreateRevision("busy"), "=", first), etcd.Compare(etcd.CreateRevision("busy"), "=", 0), etcd.Compare(etcd.Version("busy"), ">", 0),
 		etcd.Compare(etcd.ModRevision("busy"), ">", first), etcd.Compare(etcd.ModRevision("busy"), "=", first), etcd.Compare(etcd.ModRevision("busy"), "=", 0),
+		etcd.Compare(etcd.Version("busy"), ">", 1), etcd.Compare(etcd.Version("busy"), "<", 2), etcd.Compare(etcd.Version("busy"), ">", 9), etcd.Compare(etcd.Version("busy"), "=", 9),
 	} {
 		plain, withRange := must(c.Txn(ctx).If(compare).Commit()), must(c.Txn(ctx).If(compare).Then(etcd.OpGet("k", etcd.WithPrefix())).Commit())
 		guard := gateway.KeepsOutcome(compare.GetCompare(), client.Effect{Found: true, Created: uint64(first), Revision: uint64(found.ModRevision), Version: 2})
@@ -201,4 +206,87 @@ func TestALockEndsOnceTheAccessRulesLetItsKeyBeDeletedAgain(t *testing.T) {
 	eventually(t, "nothing is left of the lease", func() bool {
 		return len(must(u.Client("c2").Range(ctx, client.Range{Span: reference.Prefix([]byte(u.leases()))})).Records) == 0
 	})
+}
+
+// The servers go on ordering calls, and for three times the gateway's timeout answer no listing, as if they had stopped just after the commit.
+func TestALockWhoseListingFailsIsNotLeftHeld(t *testing.T) {
+	t.Parallel()
+	u, _ := serving(t, 1)
+	cfg := u.config(t, "c5")
+	cfg.Timeout = 2 * time.Second
+	c := dial(t, open(t, cfg), nil)
+	name, try := "", 0
+	eventually(t, "a lock is taken", func() bool { // on a crowded machine the commit itself may be too late
+		var isSent atomic.Bool
+		returnsAt := time.Now().Add(3 * cfg.Timeout)
+		u.Lose(func(_ string, f frame.Frame) bool {
+			if _, isCall := f.(*frame.Requests); isCall {
+				isSent.Store(true)
+			}
+			_, isListing := f.(*frame.ClaimsAsk)
+			return isListing && isSent.Load() && time.Now().Before(returnsAt)
+		})
+		name, try = fmt.Sprint("lock", try, "/"), try+1
+		_, err := c.Txn(t.Context()).Then(etcd.OpPut(name+"me", ""), etcd.OpGet(name, etcd.WithFirstCreate()...)).Commit()
+		if err != nil && strings.Contains(err.Error(), "has applied") {
+			t.Fatalf("the lock is held, and its caller was told %v", err)
+		}
+		return err == nil
+	})
+}
+
+func TestTwoFirmsThatChooseOneLeaseIDDoNotBothHoldALock(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 2)
+	const id = 7
+	lockAt := func(g *gateway.Gateway) *concurrency.Mutex {
+		c := dial(t, g, nil)
+		must(pb.NewLeaseClient(c.ActiveConnection()).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: id, TTL: anHour}))
+		return concurrency.NewMutex(must(concurrency.NewSession(c, concurrency.WithLease(id))), "settle")
+	}
+	first, second := lockAt(g), lockAt(open(t, u.config(t, "c2")))
+	must(0, errors.Join(first.TryLock(t.Context()), first.TryLock(t.Context())))
+	if second.TryLock(t.Context()) == nil {
+		t.Error("both hold it")
+	}
+}
+
+// The servers miss a listing until its revision has expired. A recovery has the same effect at once.
+func TestATxnThatNamesNoRevisionIsNeverCompacted(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	d, c := door{t, g}, dial(t, g, nil)
+	d.put("k/1", "")
+	var first atomic.Uint64
+	var hasExpired atomic.Bool
+	u.Lose(func(_ string, f frame.Frame) bool {
+		ask, is := f.(*frame.ClaimsAsk)
+		if is = is && len(ask.Query.Spans) > 0 && ask.Query.Spans[0].From == "k/"; is {
+			first.CompareAndSwap(0, ask.Query.Through)
+		}
+		return is && !hasExpired.Load()
+	})
+	ended := make(chan error, 1)
+	go func() {
+		_, err := c.Txn(t.Context()).If(etcd.Compare(etcd.Version("k/1"), ">", 0)).Then(etcd.OpGet("k/", etcd.WithPrefix())).Commit()
+		ended <- err
+	}()
+	eventually(t, "it lists", func() bool { return first.Load() != 0 })
+	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "history-window", Term: "1s"}, charter.Change{Kind: charter.SetTerm, Name: "retention", Term: "1s"})
+	eventually(t, "that revision has expired", func() bool {
+		d.put("other", "")
+		return d.send("GET", fmt.Sprint("/v1/kv/other?revision=", first.Load()), nil).code == http.StatusGone
+	})
+	hasExpired.Store(true)
+	if err := <-ended; err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAPutLooksForItsLeaseBeforeTheValueThatItKeeps(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 1)
+	if _, err := dial(t, g, nil).Put(t.Context(), "absent", "", etcd.WithIgnoreValue(), etcd.WithLease(1)); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		t.Error(err)
+	}
 }

@@ -2,15 +2,12 @@ package gateway_test
 
 import (
 	"fmt"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	etcd "go.etcd.io/etcd/client/v3"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
-	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/knownbug"
 )
@@ -35,29 +32,5 @@ func TestATxnWithARangeOutlastsAPutOfTheValueThatItCompares(t *testing.T) {
 	later.Revision, later.Version = 3, 3
 	if guard := gateway.KeepsOutcome(compare.GetCompare(), found); !guard.Holds(&later) {
 		t.Error("the attempt is undone, though the comparison comes out the same")
-	}
-}
-
-// The servers go on ordering calls, and answer no listing, as if they had stopped just after the commit.
-func TestALockWhoseListingFailsIsNotLeftHeld(t *testing.T) {
-	knownbug.Open(t, "lock-fails-but-stays-held", "the lock is held")
-	u, _ := serving(t, 1)
-	cfg := u.config(t, "c5")
-	cfg.Timeout = 3 * time.Second
-	c := dial(t, open(t, cfg), nil)
-	for try := range 5 { // on a crowded machine the commit itself may be too late
-		var isSent atomic.Bool
-		u.Lose(func(_ string, f frame.Frame) bool {
-			if _, isCall := f.(*frame.Requests); isCall {
-				isSent.Store(true)
-			}
-			_, isListing := f.(*frame.ClaimsAsk)
-			return isListing && isSent.Load()
-		})
-		name := fmt.Sprint("lock", try, "/")
-		_, err := c.Txn(t.Context()).Then(etcd.OpPut(name+"me", ""), etcd.OpGet(name, etcd.WithFirstCreate()...)).Commit()
-		if got := must(u.Client("c2").Get(t.Context(), []byte(name+"me"))); err != nil && got.Found {
-			t.Fatalf("the lock is held, and its caller was told %v", err)
-		}
 	}
 }
