@@ -33,7 +33,7 @@ A key that is written meanwhile is left alone. If the command fails, run it agai
 		if err != nil {
 			return fmt.Errorf("%w\nAt least %d keys were deleted before that", err, cleared.Deleted)
 		}
-		return cli.Report(cmd, cleared, fmt.Sprintf("Deleted %d keys, and left alone %d that had changed or gone meanwhile.", cleared.Deleted, cleared.Changed))
+		return cli.Report(cmd, cleared, fmt.Sprintf("Deleted %d keys, and left alone %d that had changed or gone meanwhile.\n", cleared.Deleted, cleared.Changed))
 	}
 	return cmd
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -72,6 +73,9 @@ func worstOf(results []gateway.TransferResult) error {
 	}
 	if unpaid == 0 {
 		return nil
+	}
+	if worst != gateway.Unknown && !slices.ContainsFunc(results, func(r gateway.TransferResult) bool { return r.Outcome == gateway.Refused }) {
+		return worst.Because("%d of %d payments were not paid", unpaid, len(results))
 	}
 	return worst.Because("%d of %d payments are not known to be paid", unpaid, len(results))
 }

@@ -86,6 +86,8 @@ func (v *visit) checkBeforeSigning(ctx context.Context, next *charter.Charter) e
 	return nil
 }
 
+const handedIn = "Your signature is handed in to the council. Other firms can add theirs with `ledgerwatch charter approve`.\n"
+
 func (v *visit) propose(ctx context.Context, firm *signatory) error {
 	s, a := readinessOf(v.draft), v.draft.Pending
 	switch {
@@ -122,7 +124,7 @@ func (v *visit) propose(ctx context.Context, firm *signatory) error {
 		return err
 	}
 	if s = readinessOf(v.draft); !s.Pending.Approved {
-		return cli.Report(v.cmd, s, describeOpenKeys("", s.proposed.Access())+"\n"+s.String())
+		return cli.Report(v.cmd, s, s.describeOpenKeys()+s.String()+handedIn)
 	}
 	return v.publish(ctx)
 }

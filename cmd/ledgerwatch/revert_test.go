@@ -88,3 +88,11 @@ func TestRevertBringsBackNoKeyThatHadALease(t *testing.T) {
 		}
 	}
 }
+
+func TestARevertRefusesARevisionThatLacksADigit(t *testing.T) {
+	sh := gatewayShell(t)
+	sh.ok("put p/1 v")
+	revision := decode[gateway.Snapshot](sh, sh.ok("snapshot --json")).Revision
+	sh.want(exitError, fmt.Sprintf("revert --prefix p/ --revision %d --apply", revision/10), "check its digits")
+	sh.ok("get p/1")
+}

@@ -103,6 +103,14 @@ func describeOpenKeys(indent string, rules []charter.Rule) (text string) {
 	return text
 }
 
+// describeOpenKeys says nothing of an amendment that leaves the same keys open.
+func (s readiness) describeOpenKeys() string {
+	if text := describeOpenKeys("", s.proposed.Access()); text != describeOpenKeys("", s.now.Access()) {
+		return text + "\n"
+	}
+	return ""
+}
+
 // describeChanges says in words what a valid amendment does to c.
 func describeChanges(c *charter.Charter, a *charter.Amendment) string {
 	var b strings.Builder

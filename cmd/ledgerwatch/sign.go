@@ -86,7 +86,7 @@ With --client-key the union is first asked whether it is ready, as "charter publ
 		if err := signPending(s, d.Pending, keyPath, insteadOf); err != nil {
 			return err
 		}
-		return save(cmd, args[0], d, describeOpenKeys("", s.proposed.Access())+"\n")
+		return save(cmd, args[0], d, s.describeOpenKeys())
 	}
 	return cmd
 }

@@ -131,14 +131,15 @@ func TestLongTenThousandLeasesOutlastAnOverloadALostGatewayAStoppedShardAndAStal
 	m, second, address := s.Manifest(), s.LoadClients()[0], labtest.Address(t)
 	firm := s.Charter.Named(second).Firm
 	first := m.Gateways[slices.IndexFunc(m.Gateways, func(g lab.Gateway) bool { return g.Firm == s.Charter.FirmName(firm) })]
+	program := must(s.Program(t.Context(), "ledgerwatch"))
 	ctx, cancel := context.WithCancel(t.Context())
 	var running, granting sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
 	running.Go(func() {
-		said, _, _ := s.Exec(ctx, "ledgerwatch", "gateway", "--charter", s.CharterFile(), "--key", s.KeyFile(second), "--data", s.DataDir(second), "--etcd", address, "--http", labtest.Address(t))
+		said, _, err := s.Exec(ctx, program, "gateway", "--charter", s.CharterFile(), "--key", s.KeyFile(second), "--data", s.DataDir(second), "--etcd", address, "--http", labtest.Address(t))
 		if ctx.Err() == nil {
-			t.Errorf("the second gateway has ended: %s", said)
+			t.Errorf("the second gateway has ended: %v %s", err, said)
 		}
 	})
 

@@ -24,6 +24,7 @@ func TestUnderRules5ARenewalUsesNoQuota(t *testing.T) {
 	}
 }
 
+// Any transaction that compares a value has such a guard, since a shard sees only salted digests.
 func TestATxnWithARangeOutlastsAPutOfTheValueThatItCompares(t *testing.T) {
 	knownbug.Open(t, "range-txn-starves-on-a-busy-key", "the attempt is undone")
 	compare := etcd.Compare(etcd.Value("busy"), "=", "open")

@@ -123,8 +123,10 @@ func (g *Gateway) listAt(ctx context.Context, prefix []byte, revision uint64) (a
 }
 
 func (p *planner) listEarlier(ctx context.Context) error {
+	hadKeys := false
 	limits, err := p.List(ctx, &Listing{Prefix: p.Prefix, Revision: p.Revision, Values: true}, func(records []gateway.Record) error {
 		for _, r := range records {
+			hadKeys = true
 			p.want(r.Key(), r.Bytes(), r.Leased)
 		}
 		return nil
@@ -133,6 +135,8 @@ func (p *planner) listEarlier(ctx context.Context) error {
 		return fmt.Errorf("%w\nFor a revision that the union no longer keeps, give an export from `ledgerwatch archive export`", err)
 	} else if limits != p.Limits {
 		return errors.New("an amendment has changed what this gateway may read: run this again")
+	} else if !hadKeys && reference.Time(p.Reversal.AsOf).Sub(reference.Time(p.Revision)) > p.charter().Limits().History {
+		return fmt.Errorf("revision %d is older than the union keeps any, and has no key with the prefix: check its digits, or delete every key with `ledgerwatch clear`", p.Revision)
 	}
 	return nil
 }

@@ -91,7 +91,7 @@ func (l *link) run() {
 			continue
 		}
 		if backoff == 0 { // once for each outage
-			l.t.log.Info("cannot reach a server; will keep trying", "to", l.to.Name, "lane", l.lane, "why", err)
+			l.t.log.Info("cannot reach a peer; will keep trying", "to", l.to.Name, "lane", l.lane, "why", err)
 		}
 		backoff = min(max(2*backoff, minBackoff), longestBackoff(err))
 		select {

@@ -27,7 +27,7 @@ export function showUnion(newStatus = status, newEvidence = evidence) {
   [status, evidence] = [newStatus, newEvidence];
   const by = Object.groupBy(status.servers, moodOf);
   show(byId("headline"), headline(by));
-  show(byId("legend"), ranks.toReversed().map(name => h("li", {}, sign(name), h("b", {}, number(by[name]?.length ?? 0)), ` ${name}`)));
+  show(byId("legend"), ranks.toReversed().map(name => h("li", {}, sign(name), h("b", {}, number((name === "unreachable" ? status.servers.filter(s => !s.reachable) : by[name])?.length ?? 0)), ` ${name}`)));
   show(byId("firms"), [...Map.groupBy(status.servers, s => s.firm)].map(firm));
   show(byId("voting"), `${status.council.voting} of ${status.council.councillors.length} vote, and a decision takes ${status.council.quorum}`);
   show(byId("council"), councilCard());
@@ -53,12 +53,13 @@ function headline(by) {
     status.audit_lag_s >= lagLimit && "the audit is over a minute behind",
     servers(status.servers.filter(fullDisk), "short of disk space"),
   ].filter(Boolean);
-  const mood = grave.length ? "exposed" : news.length ? "suspected" : "trusted";
+  const mood = grave.length ? "exposed" : news.length || status.warnings.length ? "suspected" : "trusted";
   const sentence = new Intl.ListFormat("en-GB").format(news.slice(0, 2)).replace(/^the/, "The");
   const size = `${count(status.servers.length, "server")} of ${count(new Set(status.servers.map(s => s.firm)).size, "firm")}, ${count(status.shards, "shard")}`;
   return h("div", {class: `banner ${mood}`}, sign(mood), h("div", {},
     h("h1", {tabindex: -1}, sentence || "Every server is trusted, and every shard serves"),
-    h("p", {}, news.length > 2 ? `Also: ${news.slice(2).join("; ")}.` : `${size}.`)));
+    h("p", {}, news.length > 2 ? `Also: ${news.slice(2).join("; ")}.` : `${size}.`),
+    h("p", {}, status.warnings[0] ?? "")));
 }
 
 // The tiles are a picture of the table below, which is how a keyboard gets there.
