@@ -37,9 +37,10 @@ type renewalStream struct {
 }
 
 type renewed struct {
-	last   lease.Lease
-	asked  int  // the requests that no write has yet begun for
-	isBusy bool // it is in the queue, or with a worker
+	last    lease.Lease
+	asked   int                  // the requests that no write has yet begun for
+	isBusy  bool                 // it is in the queue, or with a worker
+	release func(hasFailed bool) // of the hold on it while it is so
 }
 
 func (g *Gateway) serveRenewals(ctx context.Context, stream *grpcserver.Stream) error {
@@ -64,6 +65,11 @@ func (g *Gateway) serveRenewals(ctx context.Context, stream *grpcserver.Stream) 
 		}
 	}
 	s.running.Wait()
+	for _, l := range s.known {
+		if l.isBusy {
+			l.release(true)
+		}
+	}
 	return context.Cause(ctx)
 }
 
@@ -88,6 +94,7 @@ func (s *renewalStream) take(q *pb.LeaseKeepAliveRequest, worker func()) error {
 	if l.asked++; l.isBusy {
 		return nil
 	}
+	l.release = s.leases.Hold(q.ID)
 	if l.isBusy, s.queue = true, append(s.queue, l); s.workers < mostRenewals {
 		s.workers++
 		s.running.Go(worker)
@@ -102,6 +109,8 @@ func (s *renewalStream) next(done *renewed) (l *renewed, asked int) {
 	if done != nil {
 		if done.isBusy = done.asked > 0; done.isBusy {
 			s.queue = append(s.queue, done)
+		} else {
+			done.release(false)
 		}
 	}
 	if len(s.queue) == 0 {

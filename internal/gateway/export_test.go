@@ -56,3 +56,6 @@ func ExplainSteps(err error) *Problem { return explainSteps(false, err) }
 
 // AllServe reports whether every shard seems to.
 func (g *Gateway) AllServe() bool { return g.lookout.allServe() }
+
+// HoldRenewal has a lease's renewal wait, as it would behind many others.
+func (g *Gateway) HoldRenewal(id int64) (release func(hasFailed bool)) { return g.leases.Hold(id) }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -224,7 +225,9 @@ func TestLongTenThousandLeasesOutlastAnOverloadALostGatewayAStoppedShardAndAStal
 		for wanted, more := terms, true; more; {
 			page := must(s.Client(lab.Observer).Range(ctx, wanted))
 			for _, r := range page.Records {
-				leases, sum = leases+1, sum+r.Version
+				if !strings.Contains(string(r.Key), "/late/") { // such a notice is written only while renewals wait
+					leases, sum = leases+1, sum+r.Version
+				}
 			}
 			wanted, more = page.Next, page.More
 		}

@@ -131,3 +131,24 @@ func TestLocksThatWaitForAStoppedShardTakeNoTurn(t *testing.T) {
 		t.Errorf("%d of %d locks have tried their listings, and that one had begun on its lease before is %t", count.Load(), locks, isEarly.Load())
 	}
 }
+
+// A lease with twice the term and no holder shows that the gateways have been counting.
+func TestNoGatewayEndsALeaseWhoseRenewalWaitsAtAnother(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	ctx, c, other := t.Context(), dial(t, g, nil), dial(t, open(t, u.config(t, "c5")), nil)
+	const term = 8
+	must(other.Grant(ctx, anHour)) // so that it follows the leases
+	held := must(c.Grant(ctx, term)).ID
+	release := g.HoldRenewal(int64(held))
+	dead := must(c.Grant(ctx, 2*term)).ID
+	exists := func(id etcd.LeaseID) bool {
+		return slices.ContainsFunc(must(other.Leases(ctx)).Leases, func(l etcd.LeaseStatus) bool { return l.ID == id })
+	}
+	eventually(t, "the dead holder's lease ends", func() bool { return !exists(dead) })
+	if !exists(held) {
+		t.Fatal("the other has ended too")
+	}
+	release(true)
+	eventually(t, "it ends once nobody renews it", func() bool { return !exists(held) })
+}

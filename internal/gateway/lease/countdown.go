@@ -21,7 +21,8 @@ type countdown struct {
 	hearings hearings
 	era      int // that of the newest recovery of their shard
 	leases   map[ID]*count
-	renewing map[ID]int // how many renewals of each this gateway has in hand
+	renewing map[ID]*inHand
+	notices  map[string]uint64 // the revision of each gateway's that was last heeded
 }
 
 type count struct {
@@ -99,16 +100,20 @@ func (c *countdown) countedBy(now time.Duration) time.Duration {
 	return c.counted + min(now-c.heardAt, longestGap)
 }
 
-func (c *countdown) beginRenewal(id ID) {
+func (c *countdown) beginRenewal(id ID, now time.Duration) {
 	if c.renewing == nil {
-		c.renewing = map[ID]int{}
+		c.renewing = map[ID]*inHand{}
 	}
-	c.renewing[id]++
+	if c.renewing[id] == nil {
+		c.renewing[id] = &inHand{since: now}
+	}
+	c.renewing[id].count++
 }
 
 // endRenewal counts a renewal that has failed as if it had not. The watch tells of any other.
 func (c *countdown) endRenewal(id ID, hasFailed bool, now time.Duration) {
-	if c.renewing[id]--; c.renewing[id] == 0 {
+	waiting := c.renewing[id]
+	if waiting.count--; waiting.count == 0 {
 		delete(c.renewing, id)
 	}
 	if l := c.leases[id]; l != nil && hasFailed && l.term > 0 {
@@ -118,7 +123,7 @@ func (c *countdown) endRenewal(id ID, hasFailed bool, now time.Duration) {
 
 func (c *countdown) isDue(id ID) bool {
 	l := c.leases[id]
-	return !l.isEnding && l.endsAt <= c.counted && (c.renewing[id] == 0 || l.term == 0)
+	return !l.isEnding && l.endsAt <= c.counted && (c.renewing[id] == nil || l.term == 0)
 }
 
 // left returns how long a lease has by this count, without its padding.

@@ -54,7 +54,7 @@ func TestALeaseRunsDownOnlyFromItsHoldersLastTry(t *testing.T) {
 		return took
 	}
 	c.see(1, 1, fmt.Append(nil, term))
-	c.beginRenewal(1)
+	c.beginRenewal(1, 0)
 	if untilDue(time.Minute) < time.Minute {
 		t.Error("it is due while a renewal is in hand")
 	}

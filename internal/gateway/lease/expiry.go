@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -51,6 +52,7 @@ func signal(waiter chan<- struct{}) {
 // Expire ends the firm's leases as they run out, whichever gateway has granted them, until ctx ends.
 func (b *Book) Expire(ctx context.Context, e Expiry) {
 	defer b.expiring.Wait()
+	b.expiring.Go(func() { b.tellOfLate(ctx, e) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -124,6 +126,8 @@ func (b *Book) take(records []client.Record, through uint64, areAll bool) int {
 	seen := map[ID]bool{}
 	for i := range records {
 		switch id, ok := b.idOf(records[i].Key); {
+		case bytes.HasPrefix(records[i].Key, []byte(b.terms+noticeInfix)):
+			b.counting.heed(&records[i])
 		case !ok:
 		case records[i].Deleted():
 			delete(b.counting.leases, id)

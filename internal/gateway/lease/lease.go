@@ -2,6 +2,7 @@
 //
 //	term/ID   the lease's term in seconds, or 0 once it is closing. Each renewal stamps it (stamps.go), or before rules 6 writes it again.
 //	keys/ID   the keys that may have the lease. Each put with the lease writes it again, in the put's transaction.
+//	term/late/GATEWAY   the leases whose renewals are late at that gateway (late.go).
 //
 // A key has the lease for as long as its value's salt names it ([session.LeaseIn]). A lease ends in one transaction with those keys.
 // No record holds a time: each of the firm's gateways counts how long it has seen a term unrenewed (expiry.go), and any may end the lease.
@@ -130,14 +131,14 @@ func (b *Book) Grant(w Writer, id ID, term int64) (Lease, error) {
 //
 // Its operations go before all others. Even if it fails, the holder has shown that it lives, so this gateway counts the whole term again.
 func (b *Book) Renew(ctx context.Context, w Writer, l Lease) (Lease, error) {
-	b.changeCount(func(c *countdown) { c.beginRenewal(l.ID) })
+	release := b.Hold(l.ID)
 	err := b.inTurn(ctx, func() error {
 		return Retry(ctx, func() (isDone bool, err error) {
 			l, err = b.tryRenewal(w, l)
 			return l.Term != 0, err
 		})
 	})
-	b.changeCount(func(c *countdown) { c.endRenewal(l.ID, err != nil && !errors.Is(err, ErrNotFound), b.timer()) })
+	release(err != nil && !errors.Is(err, ErrNotFound))
 	return l, err
 }
 

@@ -1,0 +1,86 @@
+package lease
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A gateway ends no lease whose renewal it has in hand, but the firm's other gateways know nothing of that.
+// So one whose renewals are late names all their leases in a single write, a notice. That lies among the terms, which all gateways watch,
+// and each then counts those leases' whole terms again.
+
+const (
+	noticeInfix = "late/" // between the prefix of the terms and the gateway's ID
+	idBytes     = 8
+	// A renewal is late once it has waited for one part in lateAfter of its term. It is named again as often.
+	lateAfter, lookForLateEvery = 5, 100 * time.Millisecond
+)
+
+// inHand is what a gateway knows of the renewals of one lease that it has yet to answer.
+type inHand struct {
+	count int
+	since time.Duration // when the first came, or the last notice named it, by the timer
+}
+
+// Hold notes that a holder has asked for a renewal which must wait. The lease does not end until release is called, which must happen once.
+func (b *Book) Hold(id ID) (release func(hasFailed bool)) {
+	b.changeCount(func(c *countdown) { c.beginRenewal(id, b.timer()) })
+	return func(hasFailed bool) {
+		b.changeCount(func(c *countdown) { c.endRenewal(id, hasFailed, b.timer()) })
+	}
+}
+
+// tellOfLate writes notices until ctx ends.
+func (b *Book) tellOfLate(ctx context.Context, e Expiry) {
+	key := fmt.Append(nil, b.terms, noticeInfix, uint64(b.self.ID))
+	for looks := time.Tick(lookForLateEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-looks:
+		}
+		var notice []byte
+		b.changeCount(func(c *countdown) { notice = c.takeLate(b.timer()) })
+		if len(notice) == 0 {
+			continue
+		}
+		writing, cancel := context.WithTimeout(ctx, patience)
+		if _, err := b.client.Do(writing, session.Urgent(client.Op{Kind: client.Put, Key: key, Value: notice})); err != nil {
+			e.Logger.Debug("cannot tell the firm's other gateways of late renewals", "error", err)
+		}
+		cancel()
+	}
+}
+
+// takeLate returns a notice of the renewals that are late, and takes it to be sent.
+func (c *countdown) takeLate(now time.Duration) (notice []byte) {
+	for id, waiting := range c.renewing {
+		if l := c.leases[id]; l != nil && l.term > 0 && now-waiting.since >= l.term/lateAfter && len(notice)+idBytes <= reference.MaxValue {
+			notice, waiting.since = binary.BigEndian.AppendUint64(notice, uint64(id)), now
+		}
+	}
+	return notice
+}
+
+// heed counts the leases in a notice again, unless that has been heeded before.
+func (c *countdown) heed(notice *client.Record) {
+	if c.notices == nil {
+		c.notices = map[string]uint64{}
+	}
+	if c.notices[string(notice.Key)] == notice.Revision {
+		return
+	}
+	c.notices[string(notice.Key)] = notice.Revision
+	for id := range slices.Chunk(notice.Value[:len(notice.Value)/idBytes*idBytes], idBytes) {
+		if l := c.leases[ID(binary.BigEndian.Uint64(id))]; l != nil {
+			l.endsAt = max(l.endsAt, c.counted+padded(l.term))
+		}
+	}
+}

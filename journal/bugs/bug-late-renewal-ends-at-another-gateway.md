@@ -1,0 +1,24 @@
+# One gateway ended leases whose renewals waited at another
+
+> **Current.**
+
+Found by the first run of `TestLongTenThousandLeasesOutlastAnOverloadALostGatewayAStoppedShardAndAStalledCouncil`.
+
+**How it showed.** A firm with two gateways renewed 10,000 leases of 15 s, on three cores with the whole union. A flood made renewals wait 8 to 17 s, and no stream broke.
+In three runs of three, 889 to 5,611 renewals then found their leases ended. That was so whether or not the flood shared the holder's connection.
+
+**Cause.** A gateway ends no lease whose renewal it has in hand, but the other gateway knew nothing of that. Renewals that waited in a stream's own queue did not count as in hand either.
+
+**Mend.** A renewal is in hand from when it is read. Once it has waited a fifth of its term, the gateway names it in a *notice*: one write, which goes before the renewals that wait, and lists all such leases.
+Every gateway watches that record, and counts those terms again. Earlier releases ignore it.
+
+| Also weighed | Why not |
+|---|---|
+| Count no time while the shard is slow | It misses a gateway that alone is behind, and keeps dead holders' leases |
+| End the stream, so that the holder tries the other gateway | It may come back to the same one, and an overload then gets more work |
+
+Our first test lost the renewal's frames. The notice then waited behind them too: a gateway that cannot write to the shard can tell nobody, and must send its callers away.
+
+**Cost.** While renewals are late, up to 8 bytes for each lease five times a term. Those leave versions and use quota, and at the quota no notice is written.
+
+**Tests.** `TestNoGatewayEndsALeaseWhoseRenewalWaitsAtAnother`, and the long test above.
