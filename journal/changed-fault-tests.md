@@ -107,3 +107,7 @@ so `TestNoCloserHasAnInheritedWatermarkWaived` is new. All three are now plants.
 **`TestCopiesThatAnEarlierReleaseHasFrozenAreSalvaged`** demanded that two lost inserts are repeated after a restore under earlier rules, where that can undo a delete. It now demands `doubtful` first, and then all that it did before, with the operator's word that nothing was deleted.
 
 **`TestADailyCheckpointHasOnlyNewValues…`** demanded the very saving that kept two days from rebuilding a shard. Under a new name it has the writer chain its checkpoints as ead48d02 did, and demands all that it did of those. So do two other tests of many days.
+
+**`TestALockWhoseListingFailsIsNotLeftHeld`** was marked, and lost every listing for good, which no gateway can answer. It now loses them for three times the gateway's timeout, and demands that the caller gets its lock.
+
+**The test of 10,000 leases** first set `history` to a minute, so its last check could not read the guarded writes of three minutes. It now leaves that term alone. Its faults, load and demands are the same.

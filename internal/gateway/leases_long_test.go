@@ -128,7 +128,7 @@ func (h *herd) renewUntilBroken(ctx context.Context, ids func() []int64) {
 func TestLongTenThousandLeasesOutlastAnOverloadALostGatewayAStoppedShardAndAStalledCouncil(t *testing.T) {
 	labtest.Long(t)
 	const streams, each, term, fault = 100, 100, 15 * time.Second, 20 * time.Second
-	s := labtest.Stage(t, lab.Config{Terms: lab.Terms{Firms: 4, Servers: 4, Shards: 4, Clients: 1, Retention: 30 * time.Second, History: time.Minute}})
+	s := labtest.Stage(t, lab.Config{Terms: lab.Terms{Firms: 4, Servers: 4, Shards: 4, Clients: 1, Retention: 30 * time.Second}})
 	m, second, address := s.Manifest(), s.LoadClients()[0], labtest.Address(t)
 	firm := s.Charter.Named(second).Firm
 	first := m.Gateways[slices.IndexFunc(m.Gateways, func(g lab.Gateway) bool { return g.Firm == s.Charter.FirmName(firm) })]
