@@ -113,6 +113,10 @@ func (t *trial) play() (err error) {
 	if t.stillAtWork {
 		t.stillAtWork = false
 		t.fault("rogue", theRogue, "honest")
+		if t.rogue == "wrong-clock" { // a process's earliest never falls, so it stays an hour wrong until it restarts
+			t.do("stop", theRogue)
+			t.do("start", theRogue)
+		}
 		t.settle()
 	}
 	if t.sequel != nil {
