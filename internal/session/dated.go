@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/clock"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -87,7 +88,7 @@ func (g *datedGet) order(floor reference.Time) {
 	op.floor = floor
 	g.s.start(op, g.left(), func(result *Result, err error) {
 		switch {
-		case errors.Is(err, errTimeLapsed):
+		case errors.Is(err, errTimeLapsed), err == nil && result.Index < uint64(floor) && !g.s.knowsTime():
 			g.begin()
 		case err != nil, result.Index >= uint64(floor), g.op.dating == datedIfCheap && !result.membersKnowTime():
 			g.done(result, err)
@@ -119,8 +120,10 @@ func (g *datedGet) settle(floor reference.Time) {
 }
 
 // takeUndated takes the outcome of a plain get. If the members know the time, others may be writing, so this session must learn it too.
+// So it must if the councillors still reply, as they do while they jump.
 func (g *datedGet) takeUndated(result *Result, err error) {
-	if err != nil || !result.membersKnowTime() {
+	areSilent := g.s.clock().Silence(g.s.host.Now()) >= clock.GatewayBears
+	if err != nil || areSilent && !result.membersKnowTime() {
 		g.done(result, err)
 		return
 	}

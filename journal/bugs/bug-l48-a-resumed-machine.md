@@ -26,6 +26,10 @@ From there each of the four has the same memory, disk and messages as in the fir
 | The third member asks the council after its peers have been silent | It narrows the gap to a time-out, but a rogue can have it replaced within one, and a paused pair then needs the council |
 | A counter that no snapshot takes back | Hardware that the design does not assume |
 
+**A second, model-run argument,** by somebody who had not written the first, found a gap in it. The first run needs a pause that the members' timers do not show, and the threat model calls such members faulty, so promise 102 need not hold there.
+Two measures together would then end the bug, by reasoning alone. The third member checks by its peers' seals that their timers have kept pace with its own, and otherwise asks the council. And an epoch that was closed without a member waits about 3.5 s before it serves, so that any rollback across it is long enough to be noticed.
+That keeps promises 21 and 102, but makes every failover take 3.5 s more, against promises 158, 180 and 182. So no fix keeps all the promises, and a copy that runs beside its original stays beyond any.
+
 It takes two faulty members, which is beyond P2.
 
 **Tests.** `TestAMachineThatIsResumedSecondsLaterGivesNoStaleRead` and `TestAMachineThatIsResumedUnawaresAfterALeaseGivesNoStaleRead`. `TestAResumedMachineGivesNoStaleRead`, whose gap is half a second, is marked as expected to fail.

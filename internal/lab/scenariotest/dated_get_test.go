@@ -60,6 +60,44 @@ func TestAGatewayThatAloneHasLostTheCouncillorsGivesNoOldHeader(t *testing.T) {
 	})
 }
 
+// A member that stalls sends the get through the ledger, whose clock this gateway can no longer show.
+func TestAGatewayThatAloneHasLostTheCouncillorsReadsAnOldValueBesideAStall(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.expect(bob, "k", "old")
+		s.dropTimeFor(ids{bob})
+		s.Wait(5 * second)
+		s.put(alice, "other", "new")
+		s.Pause(c, 4*moment)
+		if got, err := s.try(bob, session.Dated(get("k")), 3*second); err != nil {
+			s.Error(err)
+		} else if got.Direct || string(got.Value) != "old" {
+			s.Errorf("%+v", got)
+		}
+		s.Tamper(nil)
+	})
+}
+
+// All machines are without the time for a moment, while the councillors jump.
+func TestAGetsHeaderHasEveryAnsweredPutThroughAJumpOfTheTime(t *testing.T) {
+	play(t, sim.Setting{Shards: 2}, func(s *scene) {
+		answered := s.put(alice, s.keyOn(1), "new")
+		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+			if told, isTime := f.(*frame.Time); isTime { // so it is while a councillor waits at its reserve
+				waiting := *told
+				waiting.Reserve = waiting.Number
+				return &waiting
+			}
+			return f
+		})
+		s.Wait(clock.Span + moment)
+		if got, err := s.try(bob, session.AtPresent(get(s.keyOn(0))), second/2); err == nil {
+			s.Errorf("it did not wait, and its header is %v above an answered put", reference.Time(got.Index).Sub(reference.Time(answered)))
+		}
+		s.Tamper(nil)
+		s.expectHeaderFrom(answered, bob, s.keyOn(0))
+	})
+}
+
 // Some are under way as the time lapses, at the gateway first and then at each member.
 func TestDatedGetsGoOnAsTheCouncillorsDie(t *testing.T) {
 	for _, delay := range []time.Duration{0, clock.GatewayBears} {
