@@ -35,7 +35,8 @@ func underEachRules(t *testing.T, test func(t *testing.T, rules func(*charter.Dr
 	}
 }
 
-func TestUnderRules5TheRepeatOfANamedBatchPaysNothingAfterAGrant(t *testing.T) {
+// repeatAfter has a named batch called denied and short under rules 5, funds its payer, and repeats it after a change.
+func repeatAfter(t *testing.T, want string, change func(union, door)) {
 	t.Parallel()
 	for name, access := range barringFees() {
 		t.Run(name, func(t *testing.T) {
@@ -45,31 +46,27 @@ func TestUnderRules5TheRepeatOfANamedBatchPaysNothingAfterAGrant(t *testing.T) {
 			batch := []string{paying("fees/1", "a", "b", 1), paying("pay/1", "a", "b", 500)}
 			d.wantOutcomes("denied short", batch, gateway.IdempotencyHeader, "one")
 			d.want(200, "PUT", "/v1/kv/acct/a", "1000")
-			d.amend(u, charter.Change{Kind: charter.SetAccess})
-			eventually(t, "the shard has the amendment", func() bool { return d.send("PUT", "/v1/kv/fees/0", strings.NewReader("x")).code == 200 })
-			d.wantOutcomes("short short", batch, gateway.IdempotencyHeader, "one")
+			change(u, d)
+			d.wantOutcomes(want, batch, gateway.IdempotencyHeader, "one")
 			d.holds("acct/a", "1000")
 		})
 	}
 }
 
+func TestUnderRules5TheRepeatOfANamedBatchPaysNothingAfterAGrant(t *testing.T) {
+	repeatAfter(t, "short short", func(u union, d door) {
+		d.amend(u, charter.Change{Kind: charter.SetAccess})
+		eventually(d.T, "the shard has the amendment", func() bool { return d.send("PUT", "/v1/kv/fees/0", strings.NewReader("x")).code == 200 })
+	})
+}
+
+// The repeat may not read the first record, and so cannot say that it is unpaid.
 func TestTheRepeatOfANamedBatchPaysNothingAfterTheSwitchToRules6(t *testing.T) {
-	t.Parallel()
-	for name, access := range barringFees() {
-		t.Run(name, func(t *testing.T) {
-			u, g := serving(t, 1, underFifthRules, func(d *charter.Draft) { d.Access = access })
-			d := door{t, g}
-			d.openTheDay()
-			batch := []string{paying("fees/1", "a", "b", 1), paying("pay/1", "a", "b", 500)}
-			d.wantOutcomes("denied short", batch, gateway.IdempotencyHeader, "one")
-			d.want(200, "PUT", "/v1/kv/acct/a", "1000")
-			d.amend(u, charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "6"})
-			c, claim := u.Client("c2"), session.Claim([]byte("fees/0"), "probe", []byte("probe"))
-			eventually(t, "the shard goes by rules 6", func() bool { _, err := c.Txn(labtest.Context(t), claim); return err == nil })
-			d.wantOutcomes("unknown short", batch, gateway.IdempotencyHeader, "one") // it may not read the first record
-			d.holds("acct/a", "1000")
-		})
-	}
+	repeatAfter(t, "unknown short", func(u union, d door) {
+		d.amend(u, charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "6"})
+		c, claim := u.Client("c2"), session.Claim([]byte("fees/0"), "probe", []byte("probe"))
+		eventually(d.T, "the shard goes by rules 6", func() bool { _, err := c.Txn(labtest.Context(d.T), claim); return err == nil })
+	})
 }
 
 func TestTheRepeatOfANamedBatchPaysNothingWhoseRecordWasDeleted(t *testing.T) {
