@@ -332,6 +332,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Crashes (C)
 
+- [bug-a-client-with-no-rights-fills-the-disks.md](bug-a-client-with-no-rights-fills-the-disks.md): denied writes filled the ledger unless there was a quota.
 - [bug-no-limit-on-memory-by-default.md](bug-no-limit-on-memory-by-default.md): a server had no limit on memory unless it was given one.
 - [bug-full-disk-cannot-start.md](bug-full-disk-cannot-start.md): a server whose disk had nothing free could not start, and so could not free its garbage.
 - [bug-stand-in-fills-its-own-disk.md](bug-stand-in-fills-its-own-disk.md): after `absence` a stand-in fetched a shard into a nearly full disk, and exited.

@@ -35,6 +35,25 @@ func TestUnderAQuotaFutilePutsDoNotFillTheLedger(t *testing.T) {
 	})
 }
 
+// There is no quota.
+func TestAClientThatMayWriteNothingDoesNotFillTheLedger(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Read: []string{charter.Everyone}, Write: []string{s.Charter().Called(alice)}}}})
+		s.Wait(2 * second)
+		number, large := s.Epoch().Number, strings.Repeat("v", reference.MaxValue)
+		for range 80 {
+			_, _ = s.try(bob, put("k", large), 3*second)
+		}
+		if kept := s.Node(a).Status().LogBytes >> 20; kept > 3*18 {
+			s.Errorf("the ledger has %d MiB", kept)
+		}
+		s.expect(bob, "k", "old")
+		if s.put(alice, "k", large); s.Epoch().Number != number {
+			s.Error("the epoch has changed")
+		}
+	})
+}
+
 // H3364.
 func TestRivalComparesWithinTheQuotaAreNotShed(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {

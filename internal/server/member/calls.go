@@ -41,7 +41,7 @@ func (m *Member) Call(from transport.Peer, q *frame.Call) {
 		m.early.add(m.srv, c)
 	case m.state != Open:
 		m.notify(from)
-	case !isForwarded && (m.srv.isInDebt(&q.Request) || m.mayNotOrder(&q.Request) || !m.chargeValue(q)):
+	case !isForwarded && (m.srv.isInDebt(&q.Request) || m.mayNotOrder(&q.Request) || !m.chargeFutile(q) || !m.chargeValue(q)):
 		m.srv.Out.Shed(from, q.Request.Digest(), frame.NotNow)
 	case m.leader != nil:
 		m.leader.take(c)

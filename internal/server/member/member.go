@@ -66,15 +66,16 @@ type Member struct {
 	clocks    clocks
 	isPutOff  bool
 
-	leader   *leader
-	follower *follower
-	closer   *closer
-	standing *standing
-	filler   *filler
-	resolver resolver
-	tracker  tracker
-	intake   intake
-	holders  holders
+	leader    *leader
+	follower  *follower
+	closer    *closer
+	standing  *standing
+	filler    *filler
+	resolver  resolver
+	tracker   tracker
+	intake    intake
+	rightless rightless
+	holders   holders
 
 	callers []transport.Peer // who are to be told of the next epoch
 	early   queue            // calls that have come before the epoch that they name has opened here

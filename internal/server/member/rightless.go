@@ -1,0 +1,62 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// A call is denied by the ledger, which keeps it for `retention`. A client that may write can fill a disk in any case, unless there is a quota.
+//
+// Attack: a client that may write no key sends large puts, or one that may not even read sends a flood of calls.
+// Defence: a member takes only intakeSlack bytes of such calls from each client in that time, quota or not.
+
+// callBytes is about what a ledger keeps of a call beside its key and value.
+const callBytes = 256
+
+// A rightless has what a member knows of its callers' rights, under one version of the charter.
+type rightless struct {
+	version int
+	clients map[charter.ID]*rights
+}
+
+type rights struct {
+	readsSome, writesSome bool
+	paidAt                time.Duration // by when the ledger will have dropped as many bytes as its futile calls had
+}
+
+func rightsOf(union *charter.Charter, client charter.ID) *rights {
+	rules := append(union.Access(), charter.Rule{}) // the keys under no rule
+	hasSome := func(right charter.Right) bool {
+		return slices.ContainsFunc(rules, func(r charter.Rule) bool { return union.RulesGrant(client, right, []byte(r.Prefix)) })
+	}
+	return &rights{readsSome: hasSome(charter.Read), writesSome: hasSome(charter.Write) || hasSome(charter.Create) || hasSome(charter.Credit)}
+}
+
+// chargeFutile counts a call that its client's rights allow on no key, unless that client's share is used up.
+func (m *Member) chargeFutile(q *frame.Call) (ok bool) {
+	union, client := m.srv.Checker.Charter(), q.Request.Client
+	if m.rightless.clients == nil || m.rightless.version != union.Version() {
+		m.rightless = rightless{union.Version(), map[charter.ID]*rights{}}
+	}
+	r := m.rightless.clients[client]
+	if r == nil {
+		r = rightsOf(union, client)
+		m.rightless.clients[client] = r
+	}
+	if writes := len(q.Value) > 0 || q.Request.Op == reference.Delete; r.writesSome || r.readsSome && !writes {
+		return true
+	}
+	now, kept, bytes := m.srv.Now(), union.Limits().Retention, callBytes+len(q.Request.Key)+len(q.Value)
+	if r.paidAt > now+kept {
+		return false
+	}
+	if step := q.Request.Step; step != nil {
+		bytes += step.Size()
+	}
+	r.paidAt = max(r.paidAt, now) + time.Duration(float64(bytes)/intakeSlack*float64(kept))
+	return true
+}
