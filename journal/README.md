@@ -131,6 +131,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [disasters-in-the-third-design.md](disasters-in-the-third-design.md): ranking disks by their receipts, successors, and approving an amendment with no file passed round.
 - [leases.md](leases.md): why members hold a lease from five councillors of eight, and what a `recover` with a base waits for.
 - [salvage.md](salvage.md): a late disk's writes go into a file, and why the copy still waits for others to hold the shard (L3323, H462).
+- [verdicts-on-recovery.md](verdicts-on-recovery.md): what became of each known loss and lead of recovery and disks.
 - [what-salvage-may-repeat.md](what-salvage-may-repeat.md): traces and marks keep salvage from undoing anything newer.
 - [the-archive.md](the-archive.md): a file a second, how any receipt proves a version and shows no other, and `revert`.
 - [one-recovery.md](one-recovery.md): a model of fencing a shard before a final decision, why that was not built, and what was taken from it.

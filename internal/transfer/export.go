@@ -75,6 +75,9 @@ func (g *Gateway) fetchSections(ctx context.Context, h *export.Header, shop work
 		return err
 	})
 	switch {
+	case is(err, gateway.Compacted) && h.Since != 0:
+		return fmt.Errorf("%w\nThe changes cannot be exported. After a `recover`, or once the earlier export is older than the versions that are kept, take a full export. "+
+			"Otherwise this one takes longer than values are kept: take it in parts, with --part", err)
 	case is(err, gateway.Compacted):
 		return fmt.Errorf("%w\nThe export cannot be finished at that revision. If it takes longer than values are kept, take it in parts, with --part", err)
 	case err != nil:

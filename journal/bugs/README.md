@@ -5,6 +5,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Lost data (L)
 
+- [bug-restarts-put-off-the-scrubber.md](bug-restarts-put-off-the-scrubber.md): the first check for rot came five minutes after every start.
+- [bug-backup-lacks-a-payments-outcome.md](bug-backup-lacks-a-payments-outcome.md): a backup passed for whole while a shard still awaited the outcome of an acknowledged payment.
 - [bug-revert-deletes-hidden-keys-after-a-move.md](bug-revert-deletes-hidden-keys-after-a-move.md): a revert to the JSON lines of another union deleted keys that those could not show.
 - [bug-restart-abandons-the-archive.md](bug-restart-abandons-the-archive.md): after a restart, a shard that ran no entry was never archived, and its copy was dropped.
 - [bug-doubtful-mark-blocks-a-salvage.md](bug-doubtful-mark-blocks-a-salvage.md): the mark of a doubtful write kept a later file from repeating it; without the mark, an older file could undo a delete.
@@ -367,6 +369,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Hangs and other broken promises (H)
 
+- [bug-slow-servers-take-turns.md](bug-slow-servers-take-turns.md): open; a seat moves every second among servers that are equally slow.
 - [bug-late-shards-hold-up-quick-ones.md](bug-late-shards-hold-up-quick-ones.md): the client's bound took a way of over 2 s for a queue.
 - [bug-access-log-needs-to-read-its-folder.md](bug-access-log-needs-to-read-its-folder.md): a rotation stopped all writes, if the log's folder could not be listed.
 - [bug-time-to-live-jumps-the-queue.md](bug-time-to-live-jumps-the-queue.md): each `LeaseTimeToLive` was an urgent write.

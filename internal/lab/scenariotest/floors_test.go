@@ -98,6 +98,21 @@ func TestABackupNamesNoShardThatOnlySleeps(t *testing.T) {
 	})
 }
 
+// The payment is committed, and its caller may have been told so, but the debtor's shard has yet to hear that.
+func TestABackupWaitsForTheOutcomeOfAPreparedPayment(t *testing.T) {
+	playPayments(t, func(s *scene) {
+		member := twoShards.Home(0)[1]
+		s.holdCommitBack()
+		if _, named := s.snapshot(member); !slices.Contains(named, 0) || !s.HasLocks(0) {
+			s.Errorf("the backup lacks the outcome (%t), and names the shards %v", s.HasLocks(0), named)
+		}
+		s.letCommit()
+		if _, named := s.snapshot(member); named != nil {
+			s.Errorf("once it has the outcome it names the shards %v", named)
+		}
+	})
+}
+
 // L641: no receipt can come, and the backup neither waits for ever nor passes for whole.
 func TestABackupNamesAShardThatGivesNoReceipt(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {

@@ -153,6 +153,15 @@ func (m *Member) IsCurrent(since uint64) bool {
 	return isFresh && (m.copy.Held().Index == f.Index || !m.IsHome() && m.copy.Ran().Index == 0)
 }
 
+// Undecided returns a revision that the shard must settle before the copy has the outcome of each transaction that it has prepared by now.
+// A payment is acknowledged before all its shards have that, and its decider may have forgotten it by the time of a restore.
+func (m *Member) Undecided() uint64 {
+	if m.copy.Ran().Index == 0 || m.hasNoFinalLock() {
+		return 0
+	}
+	return uint64(m.copy.Clock())
+}
+
 // AskForEntry has the leader make one soon, though the shard may be asleep. Its receipt is what [Member.IsCurrent] waits for.
 func (m *Member) AskForEntry() {
 	if m.leader != nil {

@@ -71,7 +71,10 @@ func (d *fileDisk) recover(logger *slog.Logger) error {
 	}
 	d.next = d.files.unusedLog()
 	d.freeze()
-	return d.cannotRead(d.collector.scrubber.resume(&reading{index: d.index}))
+	if err := d.collector.scrubber.resume(&reading{index: d.index}); err != nil {
+		return d.cannotRead(err)
+	}
+	return d.collector.keepScrubDue()
 }
 
 // readMark returns the last write that the index has seen. On a new disk it makes the mark.

@@ -202,3 +202,17 @@ func TestTheReserveGrowsWithTheDataToOneFile(t *testing.T) {
 	}
 	orPanic(d.Close())
 }
+
+func TestARestartDoesNotPutOffTheScrubber(t *testing.T) {
+	fs := vfs.NewMem()
+	d := openByHand(fs)
+	d.collector.scrubber.at = time.Now().Add(time.Minute) // as after four minutes of running
+	b := d.index.NewBatch()
+	d.collector.scrubber.noteDue(b)
+	orPanic(errors.Join(d.commitIndex(b), d.Close()))
+	d = openByHand(fs)
+	if wait := time.Until(d.collector.scrubber.at); wait > time.Minute {
+		t.Errorf("its turn comes after %v", wait)
+	}
+	orPanic(d.Close())
+}

@@ -26,6 +26,12 @@ var scrubKey = []byte{0xff, 0xff, 's'}
 // passKey holds where the present pass ends: the log's file[4], and the survivors' file[4].
 var passKey = []byte{0xff, 0xff, 'p'}
 
+// dueKey holds when the next turn is due, in seconds of the wall clock[8]. Otherwise a server that often restarts would never reach one.
+var dueKey = []byte{0xff, 0xff, 'd'}
+
+// A turn that is overdue at a start waits for one part in settlingPart of the usual time.
+const settlingPart = 10
+
 type scrubber struct {
 	every time.Duration
 	turns int
@@ -59,6 +65,29 @@ func (s *scrubber) resume(r *reading) error {
 	})
 }
 
+// keepScrubDue brings the first turn forward to when the last process would have taken it. A wrong clock delays none.
+func (c *collector) keepScrubDue() error {
+	s, isKept := &c.scrubber, false
+	err := (&reading{index: c.d.index}).fromIndex(dueKey, func(stored []byte) error {
+		if isKept = len(stored) == 8; isKept {
+			wait := time.Until(time.Unix(int64(binary.BigEndian.Uint64(stored)), 0))
+			isKept = wait <= s.every
+			s.at = time.Now().Add(min(max(wait, s.every/settlingPart), s.every))
+		}
+		return nil
+	})
+	if err != nil || isKept {
+		return c.d.cannotRead(err)
+	}
+	b := c.d.index.NewBatch()
+	s.noteDue(b)
+	return c.d.commitIndex(b)
+}
+
+func (s *scrubber) noteDue(b *pebble.Batch) {
+	_ = b.Set(dueKey, binary.BigEndian.AppendUint64(nil, uint64(s.at.Unix())), nil) // only an indexed batch fails
+}
+
 // pick returns the files of this turn, out of all, which ascend. It returns none if no turn is due.
 func (s *scrubber) pick(files []uint32) []uint32 {
 	if !s.due() {
@@ -89,6 +118,7 @@ func (c *collector) scrub(files []uint32, holdings map[uint32]holding, sizes map
 	}
 	b := c.d.index.NewBatch()
 	_ = b.Set(scrubKey, append(binary.BigEndian.AppendUint32(nil, s.last), s.next...), nil) // only an indexed batch fails
+	s.noteDue(b)
 	_ = b.Set(passKey, binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, s.ends[0]), s.ends[1]), nil)
 	return c.d.commitIndex(b)
 }
