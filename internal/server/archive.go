@@ -14,7 +14,6 @@ func (cfg *Config) startArchive(checker *charter.Checker) *archive.Writer {
 	}
 	return archive.Start(archive.Config{
 		Dir: cfg.Archive, Note: filepath.Join(cfg.Dir, "archived-in"), Checker: checker, Signer: charter.NewSigner(cfg.Charter, cfg.Key), Logger: cfg.Logger,
-		Now: cfg.ArchiveClock,
 	})
 }
 

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"log/slog"
-	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/storage/disk"
@@ -21,8 +20,6 @@ type Config struct {
 	Dir     string
 	// Archive is the directory of the server's archive, if it keeps one.
 	Archive string
-	// ArchiveClock dates its files. It is the machine's if nil, as in the unmodified program.
-	ArchiveClock func() time.Time
 	// Listen and Routes are as in package transport.
 	Listen, Routes string
 	CacheBytes     int // for records and values, and a quarter more for the index; 128 MiB if zero

@@ -10,6 +10,6 @@
 
 **Fix.** The index says when the next turn is due. After a start that counts, within 30 s to five minutes.
 
-**Cost.** One small row, which older programs pass over. A crash in a directory's first seconds may lose it.
+**Cost.** One small row, which older programs pass over. A crash may lose the last turns, which are then taken again.
 
 **Test.** `TestARestartDoesNotPutOffTheScrubber`.

@@ -21,7 +21,6 @@ import (
 // Run serves honestly until it is given [orders] in a file.
 func Run(ctx context.Context, cfg server.Config, file string) error {
 	given := follow(ctx, file, cfg.Logger)
-	cfg.ArchiveClock = func() time.Time { return time.Now().Add(time.Duration(given.ahead.Load())) }
 	cfg.NewCore = func(setup server.Setup) (server.Core, error) {
 		setup.Host = skewed{setup.Host, given}
 		r, err := New(setup)

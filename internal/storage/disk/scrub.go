@@ -81,7 +81,10 @@ func (c *collector) keepScrubDue() error {
 	}
 	b := c.d.index.NewBatch()
 	s.noteDue(b)
-	return c.d.commitIndex(b)
+	if err := c.d.commitIndex(b); err != nil {
+		return err
+	}
+	return c.d.flushIndex() // or a crash would lose it again and again
 }
 
 func (s *scrubber) noteDue(b *pebble.Batch) {
