@@ -83,7 +83,9 @@ Independent, model-run reviews of ead48d02 listed every known way to lose data, 
 
 ## The archives' scenarios
 
-RESULTS
+Five of the six are back in CI's draw, unchanged. Each was played alone on three cores that also ran builds and other tests, and held at the seeds 11 and 12.
+
+`TestSequencesOfSalvageFilesUndoNothing` mixes slow syncs, two firms' late disks in any order, clients' writes and an eviction. `TestSequencesOfDisastersWithSlowSyncs` found [a seat that never rests](bugs/bug-slow-servers-take-turns.md).
 
 `archive-union-wide` stays out of CI's draw. On three cores that were shared with builds, its 12 servers and 2,000 shards were overloaded: a get took 9 s, and half of the archives lagged by 10 to 18 s. A write of about 10 s was lost, the commands dated the loss truly, and the successor did not serve in full within a minute. Promise 205 makes no exception for full cores, so this is open.
 

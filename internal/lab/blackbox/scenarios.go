@@ -133,8 +133,8 @@ var alwaysInCI = []string{"power-cut-small", "amnesia-old", "two-wipes", "wrong-
 // knownToBreak names those that break a promise by an open bug, which docs/known-issues.md lists. -ci leaves them out.
 var knownToBreak = []string{"gateway-abandons", "pay-overload", "firm-returns"}
 
-// needQuiet names those that judge how far archives lag, or how soon stand-ins leave after nine faults, which a crowded machine decides. -ci leaves them out too.
-var needQuiet = []string{"pay-failover", "archive-pause", "archive-outage", "archive-cuts", "archive-shards", "archive-union", "archive-union-wide"}
+// needQuiet names those that judge how far the archives of 2,000 shards lag, or how soon stand-ins leave after nine faults, which a crowded machine decides. -ci leaves them out too.
+var needQuiet = []string{"pay-failover", "archive-union-wide"}
 
 // shareForCI returns the scenarios that are always played, and so many others as the seed draws. They keep their order.
 func shareForCI(all []scenario, seed uint64, others int) []scenario {
