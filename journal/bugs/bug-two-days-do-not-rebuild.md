@@ -12,4 +12,6 @@
 
 **Cost.** An archive now grows each day by its server's records, where it grew by their trie and the new values. For a server of 50 GB that is 0.6 MB a second more, by arithmetic. Nothing less keeps the promise: two days that rebuild a shard must hold each of its values.
 
+**On real processes** a union lived through seven days, by a build whose archives took their dates from a file, as the lab's clock does not reach those. All disks and all but the last two days were then deleted. The export and the restored union had all 108 keys.
+
 **Tests.** `TestTheLastTwoDaysAloneRebuildAShard` deletes all days but three. `TestDailyCheckpointsThatBuildOnEachOtherSpareTheEarlierEntries` reads the checkpoints of ead48d02.
