@@ -148,7 +148,7 @@ func (s *Seal) Read(r *wire.Reader) {
 		s.nonceHash = r.Hash()
 	}
 	if s.Stamp, s.Timer = 0, 0; flags&hasStamp != 0 {
-		r.NoteNewer()
+		r.NoteRules(charter.FifthRules)
 		if s.Stamp, s.Timer = r.Uint(), r.Uint(); s.Stamp == 0 {
 			r.Fail("a stamp of zero")
 		}

@@ -11,7 +11,7 @@
 //
 // In the shapes of package wire:
 //
-//	file = "ledgerwatch evidence 3\n" union[32] ['5'] tag item check[4]
+//	file = "ledgerwatch evidence 3\n" union[32] ['5' or '6'] tag item check[4]
 //
 // The tag is a byte for the item's type, whose comment gives its encoding. The check begins the SHA-256 of all
 // between it and the first line. It proves nothing, but tells a damaged file from one that needs a newer charter.
@@ -108,21 +108,19 @@ func (p *Receipt) tag() byte {
 // boundTag is that of a receipt whose result older verifiers cannot read. By an unknown tag they give no verdict, where they would say that it is invalid.
 const boundTag = 'P'
 
-// newerTag goes before the tag of an item that has a stamp or a decider, for the same reason. It bears on no verdict of this program.
-const newerTag = '5'
-
-// isNewer reports whether an item needs that tag, given its encoding.
-func isNewer(item Item, encoded []byte) bool {
-	if p, is := item.(*Receipt); is && p.Vouches != nil { // which are too many to decode again
-		return slices.ContainsFunc(p.Vouches[:], func(v epoch.SignedVouch) bool { return v.By.Seal.Stamp != 0 })
-	}
+// rulesOf returns the rules whose number goes before an item's tag for the same reason, or 0. It bears on no verdict of this program.
+func rulesOf(item Item, encoded []byte) int {
 	r := wire.NewReader(encoded)
-	newItem(item.tag()).Read(r)
-	return r.HasNewer()
+	if p, is := item.(*Receipt); !is || p.Vouches == nil {
+		newItem(item.tag()).Read(r)
+	} else if slices.ContainsFunc(p.Vouches[:], func(v epoch.SignedVouch) bool { return v.By.Seal.Stamp != 0 }) { // receipts are too many to decode again
+		return charter.FifthRules
+	}
+	return r.Rules()
 }
 
 func readTag(r *wire.Reader) byte {
-	if tag := r.Byte(); tag != newerTag {
+	if tag := r.Byte(); tag != '5' && tag != '6' {
 		return tag
 	}
 	return r.Byte()
@@ -173,8 +171,9 @@ func Encode(union wire.Hash, item Item) []byte {
 	const usual = 2688 // has room for the receipt of eight firms
 	b := append(append(make([]byte, 0, usual), title...), union[:]...)
 	tagAt := len(b)
-	if b = item.Append(append(b, item.tag())); isNewer(item, b[tagAt+1:]) {
-		b = slices.Insert(b, tagAt, newerTag)
+	b = item.Append(append(b, item.tag()))
+	if rules := rulesOf(item, b[tagAt+1:]); rules != 0 {
+		b = slices.Insert(b, tagAt, '0'+byte(rules))
 	}
 	check := wire.Sum(b[len(title):])
 	return append(b, check[:checkSize]...)

@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/proving"
+	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -32,6 +33,32 @@ func TestDamageIsInvalidAndNeverUndecided(t *testing.T) {
 			if _, err := evidence.Judge(union, damaged); err == nil || evidence.IsUndecided(err) {
 				t.Fatalf("at byte %d: %v", i, err)
 			}
+		}
+	}
+}
+
+// To a verifier from before rules 6, the digit is a tag that it does not know. It would take the item itself for damaged.
+func TestAnItemWithAPartOfRules6SaysSoBeforeItsTag(t *testing.T) {
+	step := func(txn reference.Txn) []reference.Request {
+		txn.Birth, txn.Actions = 1, []reference.Action{{Op: reference.Get, Key: []byte("k")}}
+		if err := txn.Close(); err != nil {
+			t.Fatal(err)
+		}
+		return []reference.Request{{Op: reference.Transact, Step: &reference.Step{Txn: &txn, Prepare: true}}}
+	}
+	for name, c := range map[string]struct {
+		entry reference.Entry
+		want  byte
+	}{
+		"a decider":   {reference.Entry{Requests: step(reference.Txn{})}, '5'},
+		"a roll":      {reference.Entry{Roll: make([]byte, 96)}, '6'},
+		"Blind":       {reference.Entry{Requests: step(reference.Txn{Blind: true})}, '6'},
+		"AbsentSince": {reference.Entry{Requests: step(reference.Txn{If: []reference.Comparison{{Key: []byte("k"), Relation: reference.AbsentSince}}})}, '6'},
+	} {
+		c.entry.Index, c.entry.Time = 1, 1
+		file := evidence.File(union, &evidence.Answer{Entry: &c.entry})
+		if _, err := evidence.Decode(union.Union(), file); err != nil || file[itemStart-1] != c.want {
+			t.Errorf("with %s the file has %q: %v", name, file[itemStart-1], err)
 		}
 	}
 }

@@ -146,6 +146,7 @@ func (e *Entry) readHead(r *wire.Reader) {
 	era := r.UintBelow(2 * hasRoll)
 	if e.Era = int(era % hasRoll); era >= hasRoll {
 		e.Roll = r.Fixed(rollSize)
+		r.NoteRules(charter.SixthRules)
 	}
 }
 

@@ -106,7 +106,7 @@ func (f *Fence) readBody(r *wire.Reader) {
 func (f *Fence) append(b []byte) []byte { return wire.AppendBytes(f.appendBody(b), f.Signature) }
 
 func (f *Fence) read(r *wire.Reader) {
-	r.NoteNewer()
+	r.NoteRules(charter.FifthRules)
 	f.readBody(r)
 	f.Signature = r.Bytes(maxSignature)
 }

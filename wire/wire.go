@@ -66,17 +66,17 @@ type Reader struct {
 	rest []byte
 	err  error
 
-	hasNewer bool
+	rules int
 }
 
 // NewReader returns a Reader of b.
 func NewReader(b []byte) *Reader { return &Reader{rest: b} }
 
-// NoteNewer records that the input has a part which earlier releases take for damage.
-func (r *Reader) NoteNewer() { r.hasNewer = true }
+// NoteRules records that the input has a part which programs from before some rules take for damage.
+func (r *Reader) NoteRules(rules int) { r.rules = max(r.rules, rules) }
 
-// HasNewer reports whether any part has called NoteNewer.
-func (r *Reader) HasNewer() bool { return r.hasNewer }
+// Rules returns the newest that any part has noted, or 0.
+func (r *Reader) Rules() int { return r.rules }
 
 // Fail records that the input is malformed, unless an error came earlier.
 func (r *Reader) Fail(reason string) {
