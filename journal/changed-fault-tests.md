@@ -110,7 +110,8 @@ so `TestNoCloserHasAnInheritedWatermarkWaived` is new. All three are now plants.
 
 **`TestALockWhoseListingFailsIsNotLeftHeld`** was marked, and lost every listing for good, which no gateway can answer. It now loses them for three times the gateway's timeout, and demands that the caller gets its lock.
 
-**The test of 10,000 leases** first set `history` to a minute, so its last check could not read the guarded writes of three minutes. It now leaves that term alone. Its faults, load and demands are the same.
+**The test of 10,000 leases** first set `history` to a minute, so its last check could not read the guarded writes of three minutes. It now leaves that term alone. Its flood also ran in the holder's own process, and leases ended in one run of four after the mend. A later run showed why that can be: the process left its sockets unread for over 10 s, while the gateways had read all that was sent.
+The same flood now has its own process. The faults, terms and demands are the same.
 **Since gets are dated,** the tests that need a direct read ask for an undated get. The recorded loads make half of their gets so: those of the lab's Go clients, and those of `blackbox` through etcd's API. The colluding rogues now lie in entries that are synced too, and only as leader.
 
 **`blackbox -only wrong-clock`** ends by telling the rogue to be honest, and then wants every shard at home. But the process kept an earliest that was an hour ahead, and went on stopping its shards, so the scenario passed only if it looked at a lucky moment. The rogue is now restarted, as [the simulator's is](bugs/bug-k4201-a-rogue-that-could-not-mend.md). Nothing that is demanded while it is a rogue has changed.

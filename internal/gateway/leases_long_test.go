@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -19,6 +21,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/client/failover"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/reference"
@@ -124,10 +127,48 @@ func (h *herd) renewUntilBroken(ctx context.Context, ids func() []int64) {
 	}
 }
 
+// fault is how long each lasts in the next test.
+const fault = 20 * time.Second
+
+// floodVariable has this program flood some gateways, in place of its tests. In the holder's own process a flood would keep that from sending its renewals.
+const floodVariable = "LEDGERWATCH_TEST_FLOOD"
+
+func TestMain(m *testing.M) {
+	if gateways := strings.Fields(os.Getenv(floodVariable)); len(gateways) > 0 {
+		flood(gateways)
+	} else {
+		m.Run()
+	}
+}
+
+// flood offers 20,000 puts a second.
+func flood(gateways []string) {
+	c := must(etcd.New(etcd.Config{Endpoints: gateways, DialOptions: failover.DialOptions(), Logger: zap.NewNop()}))
+	ctx, cancel := context.WithTimeout(context.Background(), fault)
+	defer cancel()
+	var served, failed atomic.Int64
+	for i := range 20_000 {
+		go func() {
+			for ctx.Err() == nil {
+				call, end := context.WithTimeout(ctx, time.Second)
+				if _, err := c.Put(call, fmt.Sprint("flood/", i%100), ""); err == nil {
+					served.Add(1)
+				} else {
+					failed.Add(1)
+				}
+				<-call.Done()
+				end()
+			}
+		}()
+	}
+	<-ctx.Done()
+	fmt.Printf("of the flood, %d puts were served and %d failed", served.Load(), failed.Load())
+}
+
 // Each fault lasts for longer than the leases. Meanwhile three firms pass a lock round.
 func TestLongTenThousandLeasesOutlastAnOverloadALostGatewayAStoppedShardAndAStalledCouncil(t *testing.T) {
 	labtest.Long(t)
-	const streams, each, term, fault = 100, 100, 15 * time.Second, 20 * time.Second
+	const streams, each, term = 100, 100, 15 * time.Second
 	s := labtest.Stage(t, lab.Config{Terms: lab.Terms{Firms: 4, Servers: 4, Shards: 4, Clients: 1, Retention: 30 * time.Second}})
 	m, second, address := s.Manifest(), s.LoadClients()[0], labtest.Address(t)
 	firm := s.Charter.Named(second).Firm
@@ -174,22 +215,9 @@ func TestLongTenThousandLeasesOutlastAnOverloadALostGatewayAStoppedShardAndAStal
 		}
 	}
 
-	flood, endFlood := context.WithTimeout(ctx, fault)
-	defer endFlood()
-	var served, failed atomic.Int64
-	for i := range 20_000 {
-		running.Go(func() {
-			for flood.Err() == nil {
-				call, end := context.WithTimeout(flood, time.Second)
-				_, err := h.Put(call, fmt.Sprint("flood/", i%100), "")
-				map[bool]*atomic.Int64{true: &served, false: &failed}[err == nil].Add(1)
-				<-call.Done()
-				end()
-			}
-		})
-	}
-	<-flood.Done()
-	t.Logf("of the flood, %d puts were served and %d failed", served.Load(), failed.Load())
+	flooder := exec.CommandContext(ctx, must(os.Executable()))
+	flooder.Env = append(os.Environ(), floodVariable+"="+first.Etcd+" "+address)
+	t.Logf("%s", must(flooder.Output()))
 	settle("an overload")
 
 	prefix := []byte(s.Charter.LeasesOf(firm))

@@ -6,6 +6,7 @@ Found by the first run of `TestLongTenThousandLeasesOutlastAnOverloadALostGatewa
 
 **How it showed.** A firm with two gateways renewed 10,000 leases of 15 s, on three cores with the whole union. A flood made renewals wait 8 to 17 s, and no stream broke.
 In three runs of three, 889 to 5,611 renewals then found their leases ended. That was so whether or not the flood shared the holder's connection.
+The flood also [starved the holder's process](../changed-fault-tests.md), which read its answers late, and a renewal waits for the answer before it to be sent. So those runs do not show the cause alone. The short test below does.
 
 **Cause.** A gateway ends no lease whose renewal it has in hand, but the other gateway knew nothing of that. Renewals that waited in a stream's own queue did not count as in hand either.
 
