@@ -164,7 +164,7 @@ func (s *standing) ground(i int, lineup policy.Lineup, now time.Duration) string
 	case serves && s.keepsStalling(i, now) && !s.isNeededFirst(p):
 		return stalls
 	case s.sawStop || !lineup.Seats.Has(i):
-	case serves && p.peer.BeginsToLag(now) && s.isAccused(i, now):
+	case serves && p.peer.BeginsToLag(now) && s.isAccused(i, now) && !s.areAllAsSlow(p, now):
 		return vouchesLagToo
 	case m.leader != nil:
 		return s.groundAgainstFollower(p, serves, now)
@@ -180,6 +180,21 @@ func (s *standing) isNeededFirst(p *place) bool {
 	return seats.Has(p.id) && slices.ContainsFunc(s.places, func(q *place) bool { return seats.Of(q.id) > seats.Of(p.id) && q.peer != nil && q.peer.Stutters() })
 }
 
+// areAllAsSlow reports whether each server that could take a member's seat has just lost it for much the same lag. They would only take turns.
+//
+// Attack: a rogue drags beside slow stand-ins. Defence: it is borne only up to twice their delay, and only while their marks stand.
+func (s *standing) areAllAsSlow(member *place, now time.Duration) (are bool) {
+	for _, p := range s.places {
+		if p.peer == nil || s.m.epoch.Seats.Has(p.id) || p.peer.IsSilent(now) || p.peer.Exposed {
+			continue
+		}
+		if are = p.mark.Epoch(now) != 0 && p.peer.HasLaggedLike(member.peer); !are {
+			break
+		}
+	}
+	return are
+}
+
 // isAccused reports whether another member complains of a place. Half a ground then does for this one.
 // Otherwise the first complaint would only move the lead, and the slow server would take part in that change too.
 func (s *standing) isAccused(i int, now time.Duration) bool {
@@ -191,7 +206,7 @@ func (s *standing) groundAgainstFollower(p *place, serves bool, now time.Duratio
 	switch {
 	case waits && s.isLate(p, since, now, 1, 0):
 		return noVouch
-	case serves && p.peer.LagsAsFollower():
+	case serves && p.peer.LagsAsFollower() && !s.areAllAsSlow(p, now):
 		return vouchesLag
 	}
 	return ""

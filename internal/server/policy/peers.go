@@ -268,6 +268,11 @@ func (p *Peer) BeginsToLag(now time.Duration) bool {
 	return p.following.isRecent(now) && p.following.sum > lagLimit/10 && p.following.delay > leastLag/2
 }
 
+// HasLaggedLike reports whether its vouches have lately been slow for long, and at last took over half as long as another's do.
+func (p *Peer) HasLaggedLike(other *Peer) bool {
+	return p.following.sum > lagLimit/10 && 2*p.following.delay > other.following.delay
+}
+
 // LagsAsLeader reports whether its receipts have been twice as slow for twice as long. A leader on a slower machine
 // expects less of the third member than this server does, and must still be the first to blame that one.
 func (p *Peer) LagsAsLeader() bool { return p.leading.sum > 2*lagLimit }
