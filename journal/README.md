@@ -191,6 +191,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 
 - [when-all-are-slow.md](when-all-are-slow.md): why nobody loses a seat for stalls while those are common.
 - [slow-machines.md](slow-machines.md): counting a server's stalls; and two stalls of the union's time.
+- [verdicts-on-settling.md](verdicts-on-settling.md): what is left of mass failures and slow returns; the peak's time-outs.
 - [settling.md](settling.md): what a mass failure leaves to do; three firms, and a thousand servers.
 - [checks-under-load.md](checks-under-load.md): late checks made more checks; one queue in the client, and shards that go home at once.
 - [going-home.md](going-home.md): H1260 to H1264; a returning server sets the pace of its shards, and windows lend each other room. *Partly superseded.*

@@ -50,7 +50,10 @@ This is `internal/lab/failures.sh`'s load and shape: 24 servers, 2,000 shards an
 | Before, and a tenth of each core is taken on purpose | 500 | Void: calls failed before any fault | | 26 |
 | **After,** likewise | 1 | 16 | 19% | 16 |
 
-**The aim is missed:** no call should fail from 3 s on. In the best run every shard served after 4 s, and 8 to 32% failed until the 13th second.
+Two later runs of the same build, with 21 and 2 core-seconds withheld, failed calls for 21 and 8 s, or 11% and 2% in all. They were home after 24 and 17 s.
+
+**The aim is missed:** no call should fail from 3 s on, and the p99 should be within twice the calm one after 10 s. In the best run every shard served after 5 s, and the p99 was normal after 16.
+The machine is full until the returning servers have caught up, and the moves home then stop shards for up to a second each. Both are work that must be done.
 
 ## One core
 
@@ -88,4 +91,6 @@ We take those to be changing epoch, since slow machines cost their servers about
 - **That the council's rounds time out on full cores.** Nearly all of its blocks took one round.
 - **That a returning witness challenges vouches from the part of the ledger that it has missed.** It does not. A mend for that was written, and its test passed without it.
 - **Giving catching up a sixth of the goroutine, and not half.** Beside the unchanged build on three cores each, 67% failed against 69%, and shards went home later. Both unions were overloaded before any fault, so that shows little.
+- **Giving it a fifth, but only while peers answer late** ([patch](settling.patch)). On 32 cores calls failed for 12 and 3 s, against 21 and 8. But fewer had failed before the return too, where the builds do not differ, and the backlog drained no more slowly. So the host explains it.
+  In one of those runs peers complained of 215 seats for their lag. On separate machines it would also slow a return just when the others need it.
 - **Leaving out catching up, or witnessing, or both.** Those runs were void for the same reason.

@@ -369,7 +369,6 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Hangs and other broken promises (H)
 
-- [bug-slow-servers-take-turns.md](bug-slow-servers-take-turns.md): open; a seat moves every second among servers that are equally slow.
 - [bug-late-shards-hold-up-quick-ones.md](bug-late-shards-hold-up-quick-ones.md): the client's bound took a way of over 2 s for a queue.
 - [bug-access-log-needs-to-read-its-folder.md](bug-access-log-needs-to-read-its-folder.md): a rotation stopped all writes, if the log's folder could not be listed.
 - [bug-time-to-live-jumps-the-queue.md](bug-time-to-live-jumps-the-queue.md): each `LeaseTimeToLive` was an urgent write.
@@ -614,6 +613,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-h2075-excuse-freezes-members.md](bug-h2075-excuse-freezes-members.md): one frame froze both honest members of a shard for minutes.
 - [bug-h2076-outsider-unseats-every-leader.md](bug-h2076-outsider-unseats-every-leader.md): one server unseated the honest leader of every shard, over and over.
 - [bug-h2760-h2761-one-signer-ends-an-audit.md](bug-h2760-h2761-one-signer-ends-an-audit.md): a receipt got no verdict if one signer lacked the ledger, though the others had it.
+- [bug-slow-servers-take-turns.md](bug-slow-servers-take-turns.md): a seat passed between slow servers for ever.
 - [bug-three-firms-return.md](bug-three-firms-return.md): late checks kept a union overloaded, and shards went home in turns.
 - [bug-h2331-era-base-at-the-last-receipt.md](bug-h2331-era-base-at-the-last-receipt.md): `status` advised a second `recover` that was not needed.
 - [bug-h3442-status-is-silent-about-full-disks.md](bug-h3442-status-is-silent-about-full-disks.md): `status` gave no warning while no server could take a seat.

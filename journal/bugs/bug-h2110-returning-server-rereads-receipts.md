@@ -1,6 +1,6 @@
 # H2110: a restarted server with many seats does not get them back
 
-> **Current.** Three causes are mended. On a full core it still takes minutes.
+> **Current.** Three causes are mended here, and [more since](../settling.md#one-core). On a full core a thousand shards still take over 30 s.
 
 **Found by** an independent, model-run test of overload.
 
@@ -26,3 +26,4 @@ A quicker pace costs calls, so it was not kept. Each row is one run with 1,000 s
 Earlier tries of the same kind showed no gain at all, as the second cause hid it.
 
 **Tests.** `TestAServerGetsItsSeatBackThroughLongQueues`. `TestAStarvedServerGetsItsSeatsBack` is expected to fail. It runs only with `LEDGERWATCH_STARVED=1` on one core, and so not in CI, as the outcome depends on that core's speed.
+`TestManyQuietShardsGoHomeSoonThroughLongQueues` shows that more than sixteen shards now catch up at once.

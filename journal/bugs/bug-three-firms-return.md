@@ -1,6 +1,6 @@
 # Calls went on failing after three firms had returned
 
-> **Current.** Mended in part. On 32 cores calls still fail for 14 to 25 s: see [settling.md](../settling.md), which has the later mends and their figures.
+> **Current.** Mended in part. On 32 cores calls still fail for 8 to 25 s: see [settling.md](../settling.md), which has the later mends and their figures.
 
 **Found by** an independent, model-run test, with the script `three-firms-return`.
 

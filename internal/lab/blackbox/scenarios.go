@@ -131,7 +131,7 @@ func scenarios(lies []behaviour) []scenario {
 var alwaysInCI = []string{"power-cut-small", "amnesia-old", "two-wipes", "wrong-value", "fork", "pay-crash", "pay-crook"}
 
 // knownToBreak names those that break a promise by an open bug, which docs/known-issues.md lists. -ci leaves them out.
-var knownToBreak = []string{"gateway-abandons", "pay-overload", "firm-returns"}
+var knownToBreak = []string{"gateway-abandons", "pay-overload"}
 
 // needQuiet names those that judge how far the archives of 2,000 shards lag, or how soon stand-ins leave after nine faults, which a crowded machine decides. -ci leaves them out too.
 var needQuiet = []string{"pay-failover", "archive-union-wide"}

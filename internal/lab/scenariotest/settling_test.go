@@ -33,7 +33,7 @@ func TestManyQuietShardsGoHomeSoonThroughLongQueues(t *testing.T) {
 // Each report was repeated after a quarter of a second, though peers had lately taken far longer over everything.
 func TestNoReportIsRepeatedSoonerThanPeersAnswer(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
-		for _, id := range []charter.ID{b, x} {
+		for _, id := range (ids{a, b}) { // the two that ping c often
 			s.Pause(id, 400*time.Millisecond)
 			s.Wait(second)
 		}
@@ -82,4 +82,21 @@ func TestASlowServerGoesWithinThreeSecondsBesideOthersStalls(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only two servers sync quickly, so no move can help.
+func TestASeatDoesNotPassBetweenSlowServersForEver(t *testing.T) {
+	play(t, sim.Setting{Retention: 4 * second, Absence: 5 * second}, func(s *scene) {
+		for _, id := range servers {
+			if id != a && id != b {
+				s.SetSyncTime(id, 60*time.Millisecond)
+			}
+		}
+		s.Kill(servers[4:]...)
+		s.Wait(100 * second)
+		before := s.Epoch().Number
+		if s.Wait(60 * second); s.Epoch().Number > before+10 {
+			s.Errorf("the seat never rests: %d epochs in a minute", s.Epoch().Number-before)
+		}
+	})
 }
