@@ -204,7 +204,8 @@ func TestAnArchiveOwesOnlyWhatItsOwnKeyHasVouchedFor(t *testing.T) {
 	rotation.Address = "127.0.0.1:1"
 	rotated, dir := chartertest.Amended(r.Charter, rotation), t.TempDir()
 	next := charter.NewSigner(rotated, chartertest.KeyOf(rotated, rotated.Named(first.name).ID))
-	w := Start(Config{Dir: dir, Checker: charter.NewChecker(rotated), Signer: next, Logger: slog.New(slog.DiscardHandler)})
+	later := func() time.Time { return time.Now().Add(time.Minute) }
+	w := Start(Config{Dir: dir, Checker: charter.NewChecker(rotated), Signer: next, Now: later, Logger: slog.New(slog.DiscardHandler)})
 	w.Feed(must(store.Open(disk.NewMemory(), charter.NewChecker(rotated), 1<<20)), nil, nil)
 	must(0, w.End(0))
 	w.Close()
