@@ -77,7 +77,7 @@ Independent, model-run reviews of ead48d02 listed every known way to lose data, 
 | A refill slows down under a `retention` of 5 s | Not tried |
 | An amendment makes `export --resume` refuse | **Open.** It is a refusal, and the export begins again |
 | A change of `history` frees a quota early | [Mended](bugs/bug-time-leap-frees-a-quota.md) under rules 6 |
-| Other places compare a revision with a wall clock | Three more were found, and mended: [a guard](bugs/bug-lost-version-passes-when-time-is-ahead.md), [an export](bugs/bug-archive-export-at-a-lost-revision-when-ahead.md) and [a successor](bugs/bug-successor-from-a-kept-disk-reuses-revisions.md) |
+| Other places compare a revision with a wall clock | Three more were found, and mended: [a guard](bugs/bug-lost-version-passes-when-time-is-ahead.md), [an export](bugs/bug-archive-export-at-a-lost-revision-when-ahead.md) and in part [a successor](bugs/bug-successor-from-a-kept-disk-reuses-revisions.md) |
 | A full disk cannot start | [Mended](bugs/bug-full-disk-cannot-start.md) |
 | Members with under 1 GiB free take no seats back after a restart | Refuted. They keep the seats of their last epoch: `TestMembersWithLittleRoomServeAgainAfterARestart` passes with no change |
 

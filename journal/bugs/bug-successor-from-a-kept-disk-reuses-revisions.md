@@ -1,6 +1,6 @@
 # A successor from a kept disk gave out lost revisions again
 
-> **Current.** Fixed.
+> **Current.** Mended in part.
 
 **Found by** an independent, model-run test on real processes. Its script is `successor-from-a-kept-disk-reuses-revisions`.
 
@@ -13,3 +13,5 @@
 **Cost.** None. A disk that was copied without its files' dates still looks newer than it is, and the firms must then set `start`.
 
 **Test.** `TestAKeptDiskIsDatedByWhenItsServerStopped`.
+
+**What is open.** A second test, `restarted-kept-disk-reuses-revisions`, started that server once after the disaster. Any start writes the log, while the shards' clocks stand still. The server should store the lead while it hears the time. That was not built. `TestAKeptDiskIsNotDatedByALaterStart` is marked.

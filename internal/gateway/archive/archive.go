@@ -128,8 +128,10 @@ func open(fs vfs.FS, dir string, keepFor time.Duration, logger *slog.Logger) (*A
 	return a, nil
 }
 
-// Close closes the archive.
-func (a *Archive) Close() error {
+// Close closes the archive. It first writes the newest receipts from memory, as their log has no parity and may have been damaged.
+func (a *Archive) Close() error { return errors.Join(a.db.Flush(), a.close()) }
+
+func (a *Archive) close() error {
 	a.stopScrub()
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -28,13 +28,13 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// addSome opens an archive, adds receipts one by one, and closes it.
+// addSome opens an archive, adds receipts one by one, and closes it with those still in its log.
 func addSome(dir string, revisions ...uint64) {
 	a := must(Open(dir, day, slog.Default()))
 	for _, revision := range revisions {
 		must(0, a.Add([]Receipt{{Key: []byte("k"), Revision: revision, Time: time.Now(), Receipt: make([]byte, 900)}}))
 	}
-	must(0, a.Close())
+	must(0, a.close())
 }
 
 // dropParity leaves a folder as an older program does, so that no damage can be repaired.
@@ -190,6 +190,24 @@ func TestNoFlippedBitInAnyFileLosesAReceipt(t *testing.T) {
 	}
 	if tried < 30 {
 		t.Errorf("only %d bytes were tried", tried)
+	}
+}
+
+func TestABitThatFlipsWhileTheGatewayRunsLosesNoReceipt(t *testing.T) {
+	for _, pattern := range []string{"MANIFEST-*", "*.log"} {
+		dir := t.TempDir()
+		addSome(dir, 1, 2)
+		a := must(Open(dir, day, slog.Default()))
+		must(0, a.Add([]Receipt{{Key: []byte("k"), Revision: 3, Time: time.Now(), Receipt: make([]byte, 900)}}))
+		file, b := must(os.OpenFile(slices.Max(must(filepath.Glob(filepath.Join(dir, pattern)))), os.O_RDWR, 0)), []byte{0}
+		must(file.ReadAt(b, 20))
+		must(file.WriteAt([]byte{b[0] ^ 1}, 20))
+		must(0, errors.Join(file.Close(), a.Close()))
+		a = must(Open(dir, day, slog.Default()))
+		if found := must(a.Find([]byte("k"), 4, 10)); len(found) != 3 {
+			t.Errorf("with damage to %s, %d receipts of 3 are left", pattern, len(found))
+		}
+		must(0, a.Close())
 	}
 }
 

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -18,7 +19,7 @@ import (
 )
 
 // A receipt has one copy, so each of Pebble's files gets parity once it is finished. For tables and the files of receipts that is
-// when Pebble closes them, and for its logs and manifests when the archive is closed. A file is repaired only after a read of it has failed.
+// when Pebble closes them, and for its logs when the archive is closed. A file is repaired only after a read of it has failed.
 
 func isTableOrBlob(name string) bool {
 	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")
@@ -45,6 +46,9 @@ func (r *repairer) Unwrap() vfs.FS { return r.FS }
 
 func (r *repairer) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := r.FS.Create(path, category)
+	if err == nil && strings.HasPrefix(r.PathBase(path), "MANIFEST-") {
+		return &manifestFile{File: file, in: r.FS, path: path}, nil
+	}
 	if err != nil || !isTableOrBlob(path) {
 		return file, err
 	}
@@ -69,6 +73,26 @@ func (f *unfinishedFile) Close() error {
 		return err
 	}
 	return parity.Write(f.in, f.path)
+}
+
+// A manifestFile stays open, and every receipt depends on it. So it gets parity at each sync, from memory: its disk may be damaged by then.
+type manifestFile struct {
+	vfs.File
+	in      vfs.FS
+	path    string
+	written []byte
+}
+
+func (f *manifestFile) Write(b []byte) (int, error) {
+	f.written = append(f.written, b...)
+	return f.File.Write(b)
+}
+
+func (f *manifestFile) Sync() error {
+	if err := f.File.Sync(); err != nil {
+		return err
+	}
+	return parity.WriteOf(f.in, f.path, bytes.NewReader(f.written), int64(len(f.written)))
 }
 
 // paths returns those of some of the files in the folder.
@@ -98,9 +122,7 @@ func (r *repairer) protect(ctx context.Context, paths []string) (err error) {
 // finish follows the closing of the database. It also removes the parity of files that have gone.
 func (r *repairer) finish() error {
 	paths, err := r.paths(isLogOrManifest)
-	for _, path := range paths {
-		err = errors.Join(err, parity.Write(r.FS, path))
-	}
+	err = errors.Join(err, r.protect(context.Background(), paths))
 	names, failure := r.List(r.PathJoin(r.dir, parity.Folder))
 	for _, name := range names {
 		if _, gone := r.Stat(r.PathJoin(r.dir, name)); errors.Is(gone, fs.ErrNotExist) {

@@ -244,3 +244,24 @@ func TestADeleteInVainBeforeALostPutDoesNotKeepItOut(t *testing.T) {
 		}
 	})
 }
+
+// The second restore loses a delete that found nothing, and so its trace.
+func TestSalvageUndoesNoDeleteInVainThatWasLostItself(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.loseAllSince(func() {})
+		s.expect(bob, "k", "old")
+		era := s.Charter().Version()
+		s.expectWhole()
+		s.loseAllSince(func() {})
+		s.expect(bob, "k", "old")
+		lost := func(era int, op reference.Op, v *reference.Version) *salvage.File {
+			return &salvage.File{Header: salvage.Header{Ran: 1000}, Writes: []salvage.Lost{{Index: 1000, Era: era, Request: reference.Request{Op: op, Key: []byte("order")}, Version: v}}}
+		}
+		opened, cancelled := lost(0, reference.Put, new(reference.Version)), lost(era, reference.Delete, nil)
+		for _, files := range [][][]*salvage.File{{{opened, cancelled}, {opened}}, {{cancelled}, {opened}}}[s.seed%2] {
+			if s.applyFiles(files); s.must(bob, get("order")).Found {
+				s.Fatal("the cancelled order is back")
+			}
+		}
+	})
+}

@@ -199,6 +199,8 @@ func TestAnArchiveOwesOnlyWhatItsOwnKeyHasVouchedFor(t *testing.T) {
 	r.archived(4)
 	first, other := r.servers[0], r.servers[1]
 	first.kill()
+	other.ahead.Add(int64(2 * slack))
+	other.flush()
 	other.kill()
 	rotation := chartertest.RotateKey(r.Charter, first.name)
 	rotation.Address = "127.0.0.1:1"

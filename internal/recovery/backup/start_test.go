@@ -3,10 +3,12 @@ package backup_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/recovery/backup"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -50,5 +52,21 @@ func TestAKeptDiskIsDatedByWhenItsServerStopped(t *testing.T) {
 		if s.must(err); m.Time.Sub(stopped).Abs() > time.Second {
 			t.Errorf("it is dated %v after its server stopped", m.Time.Sub(stopped))
 		}
+	}
+}
+
+func TestAKeptDiskIsNotDatedByALaterStart(t *testing.T) {
+	knownbug.Open(t, "restarted-kept-disk-reuses-revisions", "the lead is hidden")
+	s := newScene(t, 4, 4)
+	s.put("kept")
+	s.Stop(slices.Concat(s.councillors(), []string{"s1", "s2", "s3", "s4"})...)
+	stopped := time.Now()
+	time.Sleep(2 * time.Second)
+	s.Start(s.a)
+	time.Sleep(3 * time.Second)
+	s.Stop(s.a)
+	m, err := backup.Describe(s.DataDir(s.a), filepath.Join(t.TempDir(), "kept"))
+	if s.must(err); m.Time.Sub(stopped) > time.Second {
+		t.Errorf("the lead is hidden: it is dated %v after its clocks stopped", m.Time.Sub(stopped))
 	}
 }

@@ -53,7 +53,7 @@ func Apply(union *charter.Charter, files []*File, call Caller) (outcomes []Outco
 	all := lossesByKey(files)
 	for _, key := range slices.Sorted(maps.Keys(all)) {
 		outcome, err := settle(union, all[key], call)
-		if err == nil && outcome.Verdict.NeedsPerson() {
+		if err == nil && (outcome.Verdict.NeedsPerson() || outcome.Verdict == NoEffect && slices.ContainsFunc(all[key], loss.mayHaveLeftTrace)) {
 			err = leaveToPerson(union, all[key], outcome.Verdict, call)
 		}
 		if isRefusal(err) {
@@ -100,10 +100,14 @@ func settle(union *charter.Charter, losses []loss, call Caller) (Outcome, error)
 		return nameUnlessServed(losses, Outcome{*losses[i].Lost, Transaction}, call)
 	}
 	for _, last := range slices.Backward(losses) {
-		if last.mayBeNewest() {
-			verdict, err := last.repeat(union, losses, call)
-			return Outcome{*last.Lost, verdict}, err
+		if !last.mayBeNewest() {
+			continue
 		}
+		if slices.ContainsFunc(losses, func(l loss) bool { return l.mayHaveLeftTrace() && l.Era > last.Era }) {
+			return Outcome{*last.Lost, Conflict}, nil
+		}
+		verdict, err := last.repeat(union, losses, call)
+		return Outcome{*last.Lost, verdict}, err
 	}
 	return Outcome{*losses[len(losses)-1].Lost, NoEffect}, nil
 }
@@ -146,6 +150,11 @@ func nameUnlessServed(losses []loss, named Outcome, call Caller) (Outcome, error
 
 // mayBeNewest is false for a request that is known to have been refused or overwritten.
 func (l loss) mayBeNewest() bool { return l.Version != nil || l.Index > l.in.Ran }
+
+// mayHaveLeftTrace reports whether it is a delete that may have found nothing after an earlier recovery. Its trace was lost with it.
+func (l loss) mayHaveLeftTrace() bool {
+	return l.Request.Op == reference.Delete && l.Era != 0 && l.Version == nil
+}
 
 // read returns a key's record, which may be a tombstone, and its value.
 func read(key []byte, call Caller) (reference.Record, []byte, error) {

@@ -59,7 +59,7 @@ func (t table) xor(block int, content []byte) {
 }
 
 // eachBlock gives nil for a block that cannot be read, and returns the errors.
-func (t table) eachBlock(file vfs.File, visit func(block int, content []byte)) (err error) {
+func (t table) eachBlock(file io.ReaderAt, visit func(block int, content []byte)) (err error) {
 	buffer := make([]byte, blockSize)
 	for block := range countBlocks(t.size()) {
 		content := buffer[:len(t.groupOf(block))]
@@ -82,9 +82,14 @@ func Write(in vfs.FS, path string) error {
 	if err != nil {
 		return err
 	}
-	t := make(table, tableSize(info.Size()))
-	binary.BigEndian.PutUint64(t, uint64(info.Size()))
-	err = t.eachBlock(file, func(block int, content []byte) {
+	return WriteOf(in, path, file, info.Size())
+}
+
+// WriteOf makes it from what the file should hold.
+func WriteOf(in vfs.FS, path string, content io.ReaderAt, size int64) error {
+	t := make(table, tableSize(size))
+	binary.BigEndian.PutUint64(t, uint64(size))
+	err := t.eachBlock(content, func(block int, content []byte) {
 		binary.BigEndian.PutUint32(t.sumOf(block), checksum(content))
 		t.xor(block, content)
 	})
