@@ -155,6 +155,24 @@ func TestADeciderThatLostItsCommitLearnsItFromAnother(t *testing.T) {
 	b.expectData(payee, "110")
 }
 
+// The decider loses its commit. Shard 1 aborts once all have resigned, and then loses that too.
+func TestARestoredShardBelievesNoCommitThatARecoveryMayHaveUndone(t *testing.T) {
+	b := newestBank(t)
+	payment, votes := b.guardedPayment()
+	prepared := len(b.Shards[1].Outcomes)
+	commit := b.Ask(payment, 0, votes...).Receipt()
+	b.restore(0, 2)
+	lost := b.Ask(payment, 0).Receipt()
+	doubt := b.Ask(payment, 1, lost).Receipt()
+	resigned := b.Ask(payment, 2, lost, doubt).Receipt()
+	b.Ask(payment, 1, lost, resigned)
+	abort := b.Ask(payment, 1, lost, resigned)
+	b.expect(abort, "aborted late")
+	b.expect(b.Ask(payment, 2, abort.Receipt()), "aborted late")
+	b.restore(1, prepared)
+	b.expect(b.Ask(payment, 1, commit), "prepared")
+}
+
 // Anyone brings any receipts, those of lost entries too, while shards are set back to any point.
 func TestNoRecoveriesMakeTwoLedgersDisagree(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {

@@ -34,7 +34,9 @@ func (m *Machine) countVote(t *turn, from charter.Shard, p *Result) {
 	}
 	i, v := slices.Index(t.shards, from), p.Vote
 	isLost, newest := v.MayBeLost(p.Era), m.terms.NewestRecovery(from)
+	mayBeUndone := v.State == Committed && newest != nil && newest.Era > p.Era
 	switch {
+	case mayBeUndone && t.State == Prepared && t.preparedIn != m.header.era && m.terms.Rules() >= charter.SixthRules: // it may have resigned, and lost that
 	case m.terms.Rules() < charter.FourthRules, t.State != Prepared, !isLost && !t.IsInDoubt():
 		t.Count(t.Txn, t.shards, from, v)
 	case isLost && p.Era > m.header.charter: // it could not yet tell what that shard has said in earlier eras
@@ -50,7 +52,7 @@ func (m *Machine) countVote(t *turn, from charter.Shard, p *Result) {
 			t.State = Forgotten
 		}
 	case v.State == Prepared:
-	case v.State == Committed && (t.Cause == resigned || t.isMarked(i)) && newest != nil && newest.Era > p.Era: // it has since lost that, and others may have aborted by now
+	case mayBeUndone && (t.Cause == resigned || t.isMarked(i)): // it has since lost that, and others may have aborted by now
 	default:
 		t.Count(t.Txn, t.shards, from, v)
 	}

@@ -7,6 +7,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 - [bug-salvage-undoes-a-lost-vain-delete.md](bug-salvage-undoes-a-lost-vain-delete.md): a lost delete that had found nothing did not keep an older put out.
 - [bug-parity-seals-in-the-damage.md](bug-parity-seals-in-the-damage.md): a bit that flipped while a gateway ran still lost its receipts.
+- [bug-restored-shard-believes-a-lost-commit.md](bug-restored-shard-believes-a-lost-commit.md): after two restores, one shard committed a payment that another had aborted.
 - [bug-restarts-put-off-the-scrubber.md](bug-restarts-put-off-the-scrubber.md): the first check for rot came five minutes after every start.
 - [bug-backup-lacks-a-payments-outcome.md](bug-backup-lacks-a-payments-outcome.md): a backup passed for whole while a shard still awaited the outcome of an acknowledged payment.
 - [bug-revert-deletes-hidden-keys-after-a-move.md](bug-revert-deletes-hidden-keys-after-a-move.md): a revert to the JSON lines of another union deleted keys that those could not show.
