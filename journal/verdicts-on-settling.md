@@ -9,12 +9,12 @@
 | A thousand servers do not settle | **Mended** on machines with room, in one run. Full machines were not tried again |
 | The peak times out for seconds with no fault (K21) | **Traced,** and not seen since gets are dated: see below |
 | A restarted server on a full core takes minutes (H2110) | **Open, and shorter.** 750 shards on one core took 17 to 33 s. The marked test, with 1,500, still misses its 30 s |
-| `firm-returns` breaks at times | **Held** in six runs of six, on two cores of a crowded host. It is in CI's draw again |
+| `firm-returns` breaks at times | **Held** in eight runs of eight, on two cores of a crowded host. It is in CI's draw again |
 | A union whose idle shards fill its core is slow to settle (K19) | **Open.** The marked test's union did not even start on our crowded host. Statuses took a fifth of its servers' time, and the council half of the core. Answering all gateways from one status is left to try |
 | Eight servers with 20,000 shards do not settle after one kill | **Open:** see below |
 | A return after five minutes takes over a minute (H1287) | **Mended** in the simulator. Not run with 240 servers |
-| Stand-ins keep their seats after nine faults (`pay-failover`) | **Not seen** in the seven runs that ended. Stalls that are common no longer move seats |
-| Puts take 5 to 10 s in a failover | **Open.** With the shared disk crowded, `pay-failover` broke that promise in five runs of five, two of them by payments that met locks. With its files in memory it held in three of three, on the same cores. So we suspect slow syncs, of which [the council now needs fewer](bugs/bug-slow-council-syncs-stall-failover.md). Two of the five came after that. It stays out of CI |
+| Stand-ins keep their seats after nine faults (`pay-failover`) | **Not seen** in the eight runs that ended. Stalls that are common no longer move seats |
+| Puts take 5 to 10 s in a failover | **Open.** With the shared disk crowded, `pay-failover` broke that promise in six runs of six, three of them by payments that met locks or slow shards. With its files in memory it held in three of three, on the same cores. So we suspect slow syncs, of which [the council now needs fewer](bugs/bug-slow-council-syncs-stall-failover.md). Three of the six came after that. It stays out of CI |
 | A slow server goes after 4 s beside others' stalls | **Mended,** in the simulator |
 | A failover takes 6 s if the councillors' syncs take 200 ms | **Mended:** 3.2 to 3.6 s |
 | A server's own pauses restart all its waits, so a `recover` took 100 s | **Mended** as a rule: pauses restart one wait at most 20 times. The `recover` under pauses was not run again |
