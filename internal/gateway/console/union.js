@@ -58,8 +58,8 @@ function headline(by) {
   const size = `${count(status.servers.length, "server")} of ${count(new Set(status.servers.map(s => s.firm)).size, "firm")}, ${count(status.shards, "shard")}`;
   return h("div", {class: `banner ${mood}`}, sign(mood), h("div", {},
     h("h1", {tabindex: -1}, sentence || "Every server is trusted, and every shard serves"),
-    h("p", {}, news.length > 2 ? `Also: ${news.slice(2).join("; ")}.` : `${size}.`),
-    h("p", {}, status.warnings[0] ?? "")));
+    h("p", {}, news.length > 2 ? `Also: ${news.slice(2).join("; ")}.` : `${size}.`,
+      status.warnings.length ? ` See ${count(status.warnings.length, "warning")} under Council.` : "")));
 }
 
 // The tiles are a picture of the table below, which is how a keyboard gets there.
