@@ -113,16 +113,21 @@ func TestNoCreditMakesAnUndecidedShortfallFalse(t *testing.T) {
 		short := b.payment(150, 0)
 		b.expect(b.Prepare(short, 0), "prepared short")
 		b.expect(b.Commit(b.payment(-49, reference.NoFloor)), "committed")
-		b.Wait(time.Minute)                                                                          // which takes a checkpoint
+		b.Wait(time.Minute) // which takes a checkpoint
+		var overtakenAt uint64
 		if overtaking := b.payment(-1, reference.NoFloor); b.Charter.Rules() >= charter.SixthRules { // it is past the deadline: see the next test
-			b.expect(b.Commit(overtaking), "committed")
+			credited := b.Commit(overtaking)
+			b.expect(credited, "committed")
+			overtakenAt = credited.Vote.Revision
 		} else if overtaking.HasDecider() {
 			b.expect(b.Prepare(overtaking, 0), "locked")
 		} else {
 			b.expect(b.Commit(overtaking), b.sinceFourth("aborted conflict", "committed"))
 		}
 		b.expect(b.Commit(b.payment(1, 0)), "committed")
-		b.Commit(short)
+		if v := b.Commit(short).Vote; overtakenAt != 0 && v != nil && v.State == reference.Committed && v.Revision >= overtakenAt {
+			b.Errorf("the shortfall stands at revision %d, after a credit at %d", v.Revision, overtakenAt)
+		}
 		b.expect(b.Commit(b.payment(-50, reference.NoFloor)), "committed")
 	})
 }
@@ -131,8 +136,11 @@ func TestNoCreditMakesAnUndecidedShortfallFalse(t *testing.T) {
 func TestAStalledShortfallKeepsCreditsOutOnlyUntilItsDeadline(t *testing.T) {
 	for rules, want := range map[int]string{charter.FifthRules: "locked", charter.SixthRules: "prepared"} {
 		b := bankUnder(t, rules)
-		stalled := b.Sign("c1", reference.Txn{DecidingKey: []byte(payee), Actions: b.payment(150, 0).Actions})
+		stalled := b.Sign("c1", reference.Txn{DecidingKey: []byte(payee), Deadline: b.Now + reference.Time(reference.MaxLife), Actions: b.payment(150, 0).Actions})
 		b.expect(b.Prepare(stalled, 0), "prepared short")
+		for isCheckpoint := false; !isCheckpoint; { // which the ceiling must outlast
+			isCheckpoint = b.Union.Run(0).IsCheckpoint()
+		}
 		b.Pass(stalled.Deadline.Sub(b.Now) - time.Millisecond)
 		b.expect(b.Prepare(b.txn(credit(payer, 100)), 0), "locked")
 		b.Pass(3 * reference.MaxLife)

@@ -11,12 +11,12 @@ import (
 	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
-// lateAfterAGrant has a write denied behind a proxy, gives its firm every right, and then delivers a copy.
-func lateAfterAGrant(t *testing.T, rules func(*charter.Draft), barred, method, path, body string) {
+// lateAfterAGrant has some copies of a write denied behind a proxy, gives its firm every right, and then delivers a copy.
+func lateAfterAGrant(t *testing.T, rules func(*charter.Draft), copies int, barred, method, path, body string) {
 	u, g := serving(t, 4, rules, func(d *charter.Draft) { d.Access = []charter.Rule{{Prefix: barred}} })
 	d := door{t, g}
 	d.openTheDay()
-	for range 2 {
+	for range copies {
 		d.want(403, method, path, body, "Ledgerwatch-Request-Id", "one")
 	}
 	d.amend(u, charter.Change{Kind: charter.SetAccess})
@@ -30,18 +30,22 @@ func lateAfterAGrant(t *testing.T, rules func(*charter.Draft), barred, method, p
 
 func TestALateCopyOfADeniedPaymentPaysNothing(t *testing.T) {
 	underEachRules(t, func(t *testing.T, rules func(*charter.Draft)) {
-		lateAfterAGrant(t, rules, "pay/", "POST", gateway.TxnPath, fmt.Sprintf(recordedPayment, "", "1"))
+		for copies := 1; copies <= 2; copies++ {
+			t.Run(fmt.Sprint(copies, " denied"), func(t *testing.T) {
+				lateAfterAGrant(t, rules, copies, "pay/", "POST", gateway.TxnPath, fmt.Sprintf(recordedPayment, "", "1"))
+			})
+		}
 	})
 }
 
 func TestALateCopyOfADeniedPutPutsNothing(t *testing.T) {
 	t.Parallel()
-	lateAfterAGrant(t, func(*charter.Draft) {}, "pay/", "PUT", "/v1/kv/pay/1", "x")
+	lateAfterAGrant(t, func(*charter.Draft) {}, 2, "pay/", "PUT", "/v1/kv/pay/1", "x")
 }
 
 func TestUnderRules5ALateCopyOfADeniedPutPutsNothing(t *testing.T) {
 	knownbug.Open(t, "a late copy after a denial under rules 5", "the late copy gets 200")
-	lateAfterAGrant(t, underFifthRules, "pay/", "PUT", "/v1/kv/pay/1", "x")
+	lateAfterAGrant(t, underFifthRules, 2, "pay/", "PUT", "/v1/kv/pay/1", "x")
 }
 
 func TestALateCopyOfAPutThatAPolicyDeniedPutsNothing(t *testing.T) {

@@ -25,7 +25,7 @@ func ailingBeside(t *testing.T, u union) (ailing door, cutOff func()) {
 func acrossACut(t *testing.T, ailing door, cutOff func(), calls map[string]func(number string) error) {
 	var begun, ended sync.WaitGroup
 	for name, call := range calls {
-		for caller := range 3 {
+		for caller := range 8 {
 			begun.Add(1)
 			ended.Go(func() {
 				err := call(fmt.Sprint(caller))

@@ -228,8 +228,8 @@ func TestALockWhoseListingFailsIsNotLeftHeld(t *testing.T) {
 		})
 		name, try = fmt.Sprint("lock", try, "/"), try+1
 		_, err := c.Txn(t.Context()).Then(etcd.OpPut(name+"me", ""), etcd.OpGet(name, etcd.WithFirstCreate()...)).Commit()
-		if err != nil && strings.Contains(err.Error(), "has applied") {
-			t.Fatalf("the lock is held, and its caller was told %v", err)
+		if got := must(u.Client("c2").Get(t.Context(), []byte(name+"me"))); got.Found != (err == nil) || err != nil && strings.Contains(err.Error(), "has applied") {
+			t.Fatalf("the lock is held: %t, and its caller was told %v", got.Found, err)
 		}
 		return err == nil
 	})

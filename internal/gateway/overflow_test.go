@@ -25,8 +25,7 @@ func TestUnderRules5ACallerThatMayOnlyAddCannotMakeAnAccountOverflow(t *testing.
 
 // The sum that an account takes before it overflows gives its balance.
 func probeByOverflow(t *testing.T, rules func(*charter.Draft)) {
-	// Little over a thousand adds then do, and not eight thousand. The bound on blind credits leaves out those that are under way, which are 32 at most.
-	const balance = math.MaxInt64 - 1<<60 - 1<<56 - 1234567
+	const balance = math.MaxInt64 - 1<<60 - 1<<52 - 1234567 // so that a thousand adds do, and not eight thousand
 	u, g := serving(t, 1, rules)
 	door{t, g}.put("hid/cash", fmt.Sprint(balance))
 	p := newProgram(t, u, `"add": [""]`)

@@ -60,6 +60,22 @@ func TestAGatewayThatAloneHasLostTheCouncillorsGivesNoOldHeader(t *testing.T) {
 	})
 }
 
+func TestAGetsHeaderKeepsUpWithoutTheCouncillors(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.expect(bob, "k", "old")
+		s.dropTimeFor(ids{bob})
+		var answered uint64
+		for range 30 {
+			answered = s.put(alice, "other", "new")
+			s.Wait(second)
+		}
+		if got, err := s.try(bob, session.AtPresent(get("k")), 10*second); err == nil && got.Index < answered { // a refusal is right too
+			s.Errorf("its header is %v below an answered put", reference.Time(answered).Sub(reference.Time(got.Index)))
+		}
+		s.Tamper(nil)
+	})
+}
+
 // A member that stalls sends the get through the ledger, whose clock this gateway can no longer show.
 func TestAGatewayThatAloneHasLostTheCouncillorsReadsAnOldValueBesideAStall(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {

@@ -41,9 +41,23 @@ func (s *server) passDays(days int) {
 	s.kill()
 }
 
+// withEitherImages plays a test with today's daily checkpoints, and with ead48d02's, which build on each other.
+func withEitherImages(t *testing.T, test func(*testing.T, *rig)) {
+	t.Parallel()
+	for name, chains := range map[string]bool{"whole": false, "chained": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.servers[0].chainsImages = chains
+			test(t, r)
+		})
+	}
+}
+
 func TestAWindowThatBeginsAfterTheLastImageLosesNothing(t *testing.T) {
-	r := newRig(t, 1)
-	r.servers[0].chainsImages = true
+	withEitherImages(t, readLateWindows)
+}
+
+func readLateWindows(t *testing.T, r *rig) {
 	r.servers[0].passDays(2)
 	for _, since := range []time.Duration{-time.Hour, 3 * imageEvery} {
 		a := must(Find(r.Charter, r.dir))
@@ -55,9 +69,11 @@ func TestAWindowThatBeginsAfterTheLastImageLosesNothing(t *testing.T) {
 }
 
 func TestDaysThatHaveBeenMovedAwayAreReadAsOneArchive(t *testing.T) {
-	r := newRig(t, 1)
+	withEitherImages(t, readMovedDays)
+}
+
+func readMovedDays(t *testing.T, r *rig) {
 	s := r.servers[0]
-	s.chainsImages = true
 	s.passDays(3)
 	cold := t.TempDir()
 	for _, day := range must(listDays(s.dir))[:2] {
