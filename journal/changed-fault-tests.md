@@ -115,3 +115,37 @@ The same flood now has its own process. The faults, terms and demands are the sa
 **Since gets are dated,** the tests that need a direct read ask for an undated get. The recorded loads make half of their gets so: those of the lab's Go clients, and those of `blackbox` through etcd's API. The colluding rogues now lie in entries that are synced too, and only as leader.
 
 **`blackbox -only wrong-clock`** ends by telling the rogue to be honest, and then wants every shard at home. But the process kept an earliest that was an hour ahead, and went on stopping its shards, so the scenario passed only if it looked at a lucky moment. The rogue is now restarted, as [the simulator's is](bugs/bug-k4201-a-rogue-that-could-not-mend.md). Nothing that is demanded while it is a rogue has changed.
+
+## A second, model-run reading of the changes since 7d1a236f
+
+The reader wrote none of them, and read every changed or deleted test, oracle, rogue and plant. Nothing in `.ci` changed. Of the tests below, only those of the lock, the days and the leases were listed above.
+
+**Weaker, and put back.** The product passes each.
+
+| Test | What was lost | Now |
+|---|---|---|
+| `TestACallerThatMayOnlyAddCannotMakeAnAccountOverflow` | The account had 2⁵⁶ of room, for adds that are under way. On one shard none is: 20 runs of 20 stopped at the bound | 2⁵², as before. It fails without the mend |
+| `TestNoCreditMakesAnUndecidedShortfallFalse` | Under rules 6 a late credit rightly passes. But nothing showed that the shortfall stays below it, or that a ceiling outlasts a checkpoint. And the test beside it passed with ceilings that lasted half as long | Both are demanded. That test has the latest deadline, and fails with the half |
+| `TestALockWhoseListingFailsIsNotLeftHeld` | It went by the error's words, and no longer read the lock | It reads it. It fails without the mend |
+| `TestEveryCallOfEtcdsGoClientLeavesAGatewayThatIsCutOff` | Its forerunner had eight callers of each kind, and it had three | Eight |
+| `TestARevokedGatewayIsNotHealthy` | The other gateway could be unhealthy for a while after the revocation | The wait comes before that |
+| `TestALateCopyOfADeniedPaymentPaysNothing` | The gateway had two tries to make the denial final | One, and also two |
+| `TestAGetsHeaderKeepsUpWithoutTheCouncillors` | Its successor lacks the time for 5 s, and it did for 30 | It is back, and allows no lag |
+| Two tests of an archive's many days | They ran only with ead48d02's checkpoints | With both kinds |
+
+**These demand less, and stay so.**
+
+| Test | What it no longer demands |
+|---|---|
+| The random rogue | Habits during the storm, in half of its seeds. It also has one quiet habit fewer. In return it [finds the planted stalls more often](a-random-rogue.md#making-it-find-more) |
+| `TestADiskWithNothingFreeOpens` | That a disk with no reserve opens, such as one that filled under ead48d02. No marked test shows that it does not |
+| `TestAFillTakesNoSaltOfAnExpiredValueOnItsSuppliersWord` | A true salt when no second firm answers. The copy then takes its supplier's word, and no marked test shows that |
+| The test of 10,000 leases | That renewals survive on the very connection that floods |
+| `TestEachLieThatIsHandedInIsProven` | The right type of proof at the first try. The cause is only a likely one |
+| `blackbox -only wrong-clock` | That shards go home while the former rogue's process still runs |
+| `TestTheRepeatOfANamedBatchPaysNothingAfterTheSwitchToRules6` | That the repeat says `denied` again. It says `unknown`, and must still pay nothing |
+| `TestALockWhoseListingFailsIsNotLeftHeld` | A free lock if listings never return |
+| The tests of a get's header, and of a put that lands below a revision | Anything of undated gets, or while all councillors are away. Those cases are still marked |
+
+**As strict or stricter:** the rest, which takes in the other tests that lost their marks, the oracle's `Untouched` and rolls, and `two-stories`. `TestTwoColludersFalseListingIsProven` fails without its mend, and its old text passes at seeds 0 and 1.
+To have today's two liars lie in every claim ended in a refused listing at seed 1. The old text lets a fourth server lie there too, so the new one is kept.

@@ -21,4 +21,4 @@
 **What no bound can mend.** Amounts have 64 bits, and a credit that does not fit must fail. So a balance that is within the allowed credits of the limit can be found, whatever the bound is, and a bound for all firms together would show each the others' credits.
 That leaves a balance of over 2⁶¹, several firms together, and 2³⁸ small adds. Balanced books prevent all three, as a credit then needs a debit.
 
-**Tests.** `TestACallerThatMayOnlyAddCannotMakeAnAccountOverflow`. Its account now has 2⁵⁶ of room beyond the bound, where it had 2⁵², since the bound leaves out the 32 adds that are under way. It fails without the mend, as its marked twin for rules 5 shows.
+**Tests.** `TestACallerThatMayOnlyAddCannotMakeAnAccountOverflow`. It fails without the mend, as its marked twin for rules 5 shows.
