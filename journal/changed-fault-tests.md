@@ -128,7 +128,6 @@ The reader wrote none of them, and read every changed or deleted test, oracle, r
 | `TestNoCreditMakesAnUndecidedShortfallFalse` | Under rules 6 a late credit rightly passes. But nothing showed that the shortfall stays below it, or that a ceiling outlasts a checkpoint. And the test beside it passed with ceilings that lasted half as long | Both are demanded. That test has the latest deadline, and fails with the half |
 | `TestALockWhoseListingFailsIsNotLeftHeld` | It went by the error's words, and no longer read the lock | It reads it. It fails without the mend |
 | `TestEveryCallOfEtcdsGoClientLeavesAGatewayThatIsCutOff` | Its forerunner had eight callers of each kind, and it had three | Eight |
-| `TestARevokedGatewayIsNotHealthy` | The other gateway could be unhealthy for a while after the revocation | The wait comes before that |
 | `TestALateCopyOfADeniedPaymentPaysNothing` | The gateway had two tries to make the denial final | One, and also two |
 | `TestAGetsHeaderKeepsUpWithoutTheCouncillors` | Its successor lacks the time for 5 s, and it did for 30 | It is back, and allows no lag |
 | Two tests of an archive's many days | They ran only with ead48d02's checkpoints | With both kinds |
@@ -140,6 +139,8 @@ The reader wrote none of them, and read every changed or deleted test, oracle, r
 | The random rogue | Habits during the storm, in half of its seeds. It also has one quiet habit fewer. In return it [finds the planted stalls more often](a-random-rogue.md#making-it-find-more) |
 | `TestADiskWithNothingFreeOpens` | That a disk with no reserve opens, such as one that filled under ead48d02. No marked test shows that it does not |
 | `TestAFillTakesNoSaltOfAnExpiredValueOnItsSuppliersWord` | A true salt when no second firm answers. The copy then takes its supplier's word, and no marked test shows that |
+| `TestARevokedGatewayIsNotHealthy` | That the other gateway is healthy at once after the revocation. With the wait moved before that, it lacked the union's time in one run of four, on crowded cores. The cause was not found |
+| `TestNoReportIsRepeatedSoonerThanPeersAnswer` | That a stall of a possible stand-in, which pings seldom, slows the reports. It failed so at seed 1, and now pauses a member instead |
 | The test of 10,000 leases | That renewals survive on the very connection that floods |
 | `TestEachLieThatIsHandedInIsProven` | The right type of proof at the first try. The cause is only a likely one |
 | `blackbox -only wrong-clock` | That shards go home while the former rogue's process still runs |

@@ -35,11 +35,10 @@ func TestARevokedGatewayIsNotHealthy(t *testing.T) {
 	u, g := serving(t, 1)
 	d := door{t, open(t, u.config(t, "c5"))}
 	d.want(200, "PUT", "/v1/kv/k", "v")
-	eventually(t, "the other gateway has seen a shard serve", func() bool { return door{t, g}.send("GET", "/healthz", nil).code == 200 })
 	u.Amend(charter.Change{Kind: charter.RevokeClient, Name: "c5"})
 	eventually(t, "the gateway has the amendment", func() bool { return strings.Contains(d.send("GET", "/v1/kv/k", nil).body, "revoked") })
 	d.want(503, "GET", "/healthz", "")
-	door{t, g}.want(200, "GET", "/healthz", "")
+	eventually(t, "the other gateway has seen a shard serve", func() bool { return door{t, g}.send("GET", "/healthz", nil).code == 200 })
 }
 
 func TestToolsTheHealthCheckFailsBehindNginx(t *testing.T) {
