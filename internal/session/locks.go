@@ -47,7 +47,7 @@ func (s *Session) await(c *call, p *reference.Result, now time.Duration) {
 	if p.Ahead != 0 {
 		s.seekFreshness(c, p.Ahead)
 	}
-	switch {
+	switch c.last.metLock = true; {
 	case c.state != flying:
 	case c.request.IsRead() && c.tries < eagerReads:
 		s.resend(c)

@@ -54,9 +54,10 @@ func (s *Session) hasCarrier(h *shard, now time.Duration) bool {
 func (s *Session) chooseRoute(c *call, now time.Duration) route {
 	leader := s.peer(c.shard.epoch().Leader())
 	hasTriedOnlyLeader := c.last.route == direct && c.last.overdue <= 1 && c.turnedAway == 0
+	haveFollowersFailed := !hasTriedOnlyLeader && !c.last.metLock
 	isLate := c.step == nil && s.isLaterThanOthers(c.shard.flow.took) // steps are often late for a lock
 	isLinkSuspect := leader.isBypassed(now) || isLate && now >= leader.link.nextRaceAt
-	mayGoRound := hasTriedOnlyLeader && isLinkSuspect && s.hasCarrier(c.shard, now)
+	mayGoRound := !haveFollowersFailed && isLinkSuspect && s.hasCarrier(c.shard, now)
 	switch {
 	case leader.down, mayGoRound && leader.link.takeTrial(weight(c), now):
 		return detour

@@ -86,12 +86,13 @@ func (a *txnAttempt) isBoundFor(h *shard) bool {
 	return p.state == reference.Unvoted && p.isAsked
 }
 
-// age returns how long the oldest that has a place has been under way, up to mostQueueAge. It is 0 for nil.
+// age returns how long the oldest that has a place has had it, up to mostQueueAge. It is 0 for nil.
+// The wait for a place does not count: servers would take that for starvation, and hold other firms back.
 func (q *keyQueue) age(now time.Duration) time.Duration {
 	if q == nil {
 		return 0
 	}
-	return min(now-q.passed[0].startedAt, mostQueueAge)
+	return min(now-q.passed[0].passedAt, mostQueueAge)
 }
 
 // release lets those go for which there is room.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
@@ -101,6 +103,31 @@ func TestTheExcessAtABusyKeyIsRefusedAtOnce(t *testing.T) {
 		}
 		if after.refusedAtOnce+after.failedLate > 0 || after.slowest > second {
 			s.Error("service is not normal 4 s after the overload")
+		}
+	})
+}
+
+// Both clients pay four times a second, so their steps meet each other's locks.
+func TestAStepThatHasMetALockGoesRoundACutLinkAgain(t *testing.T) {
+	playPaymentsKeptFor(t, time.Hour, func(s *scene) {
+		s.SetLatency(5 * time.Millisecond)
+		leader := twoShards.Home(1)[0]
+		s.Tamper(func(from, to charter.ID, f frame.Frame) frame.Frame {
+			if from == alice && to == leader || from == leader && to == alice {
+				return nil
+			}
+			return f
+		})
+		n := &tally{}
+		for range 48 {
+			for _, client := range []charter.ID{bob, alice} {
+				s.Do(client, func(c *session.Session) { s.startCounted(c, lockingPayment, n, func() {}) })
+			}
+			s.Wait(second / 4)
+		}
+		s.Wait(10 * second)
+		if s.Tamper(nil); n.made < 96 || n.slowest > 2*second {
+			s.Errorf("payments were refused or slow: %+v", *n)
 		}
 	})
 }

@@ -102,6 +102,26 @@ func TestAFloodFailsNoOtherFirmsPaymentsThatNeedALock(t *testing.T) {
 	}
 }
 
+// Servers hold other firms back for transactions that have waited for half a second. A few do, as all callers begin at once.
+func TestAWaitInTheClientsOwnQueueIsNotReportedAsStarvation(t *testing.T) {
+	playBusyKey(t, func(s *scene, capacity float64) {
+		seniors := map[reference.Time]bool{}
+		s.Tamper(func(_, _ charter.ID, f frame.Frame) frame.Frame {
+			if requests, ok := f.(*frame.Requests); ok {
+				for _, c := range requests.Calls {
+					if step := c.Request.Step; step != nil && step.Txn != nil && step.Txn.Seniority >= second/2 {
+						seniors[step.Txn.Birth-reference.Time(step.Txn.Seniority)] = true
+					}
+				}
+			}
+			return f
+		})
+		if _, n := s.keepLocking(int(2*capacity), 3*second); n.slowest < second || len(seniors) > n.made/10 {
+			s.Errorf("the slowest payment took %v, and %d showed a long wait", n.slowest, len(seniors))
+		}
+	})
+}
+
 // batches draws those that add to eight accounts on as many shards, and put a record on a ninth.
 func (s *scarce) batches() func() session.Txn {
 	var accounts [][]byte

@@ -35,8 +35,8 @@ const (
 	longWait, seniorsWithin, starvesFor = 500 * time.Millisecond, 2 * time.Second, 10 * time.Second
 	// No firm is held below lightPart times the rate of one that waits, or below one part in leastPart of the peak.
 	lightPart, leastPart = 4, 8
-	// Pacing begins only if one firm has so much weight under way.
-	floodWeight = 12 * orderedWeight
+	// Pacing begins only if one firm has so much weight under way, on average over about floodReviews. One slow sync must not begin it.
+	floodWeight, floodReviews = 16 * orderedWeight, 4
 	// If the least limit has not helped at so many reviews in a row, the delay has another cause, and there is no limit for restsFor.
 	mostInVain, restsFor = 20, 10 * time.Second
 	// The peak takes about peakFor to be forgotten.
@@ -65,7 +65,7 @@ type Pacer struct {
 type firm struct {
 	id                       charter.Firm
 	taken                    float64 // since the last review
-	rate                     float64
+	rate, underWay           float64
 	seniors                  [2]senior // the last two
 	waitsUntil, starvesUntil time.Duration
 	credit                   float64
@@ -213,8 +213,10 @@ func (f *firm) pop() (h Held) {
 // measure updates the rates. It returns the highest, and the lowest of a firm that waits for locks, or -1.
 func (p *Pacer) measure(now time.Duration) (heaviest, waiter float64) {
 	elapsed, all := (now - p.reviewedAt).Seconds(), 0.0
+	entryTime := p.took.Seconds() / float64(max(p.entries, 1))
 	waiter = -1
 	for _, f := range p.firms {
+		f.underWay += (f.taken/elapsed*entryTime - f.underWay) / floodReviews
 		f.rate, f.taken = (2*f.rate+f.taken/elapsed)/3, 0
 		all, heaviest = all+f.rate, max(heaviest, f.rate)
 		if now < f.waitsUntil && (waiter < 0 || f.rate < waiter) {
@@ -234,7 +236,7 @@ func (p *Pacer) review(now time.Duration) {
 	isHolding := slices.ContainsFunc(p.firms, func(f *firm) bool { return f.bytes > 0 })
 	isStarving := slices.ContainsFunc(p.firms, func(f *firm) bool { return now < f.starvesUntil && lightPart*f.rate < heaviest })
 	isHarmed := waiter >= 0 && (2*p.late > p.entries || isStarving && 2*p.slow > p.entries)
-	isFlooded := heaviest > least && heaviest*p.took.Seconds() >= floodWeight*float64(p.entries)
+	isFlooded := heaviest > least && slices.ContainsFunc(p.firms, func(f *firm) bool { return f.underWay >= floodWeight })
 	if p.inVain++; 2*p.late <= p.entries || p.limit == 0 || p.limit*fall > least {
 		p.inVain = 0
 	}

@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/server/pacing"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
@@ -77,5 +78,29 @@ func TestNobodyIsHeldBackForLongOrInQuickRoundsForWaitsOfAnotherCause(t *testing
 		if share := newServer().run(t, 24*time.Second, time.Second, func(int) time.Duration { return took }); share < least {
 			t.Errorf("with entries of %v, %.2f is taken", took, share)
 		}
+	}
+}
+
+func always(took time.Duration) func(int) time.Duration {
+	return func(int) time.Duration { return took }
+}
+
+func TestOneSlowSyncHoldsNobodyBack(t *testing.T) {
+	s := newServer()
+	s.run(t, time.Second, time.Second, always(2*time.Millisecond))
+	s.run(t, 100*time.Millisecond, time.Second, always(15*time.Millisecond))
+	if share := s.run(t, time.Second, time.Second, always(2*time.Millisecond)); share != 1 {
+		t.Errorf("%.2f is taken", share)
+	}
+}
+
+// The light firm waits only while the disks stall.
+func TestNobodyIsHeldBackAfterAStallOfTheDisks(t *testing.T) {
+	knownbug.Open(t, "pacing-outlasts-a-stall", "is taken")
+	s, busy := newServer(), func(taken int) time.Duration { return time.Duration(10+taken) * time.Millisecond }
+	s.run(t, time.Second, time.Second, always(200*time.Millisecond))
+	s.run(t, 2*time.Second, 0, busy)
+	if share := s.run(t, time.Second, 0, busy); share < 0.9 {
+		t.Errorf("2 s after the stall, %.2f is taken", share)
 	}
 }

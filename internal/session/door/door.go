@@ -21,7 +21,8 @@ const (
 	sampleEvery, floodSamples, longWait = 400 * time.Millisecond, 4, 1500 * time.Millisecond
 	// In a flood, one may join those that are served in shortWait, or fewWaiting.
 	shortWait, fewWaiting = 250 * time.Millisecond, 2
-	// A flood is over once nobody has been refused for calmAfter. The door opens after firstClosed in any case, and then after twice as long each time.
+	// A flood is over once the queue could have served all, or has refused nobody for calmAfter.
+	// The door opens after firstClosed in any case, and then after twice as long each time.
 	calmAfter, firstClosed = 2 * time.Second, 30 * time.Second
 	// Refusals have multiplied the demand if it is repeatedTimes what it was without them, and fewRepeats more in a sample.
 	repeatedTimes, fewRepeats = 3, 16
@@ -48,6 +49,7 @@ type Door struct {
 
 	closedFor              time.Duration
 	closedUntil, refusedAt time.Duration
+	caughtUpAt             time.Duration // when the queue would be empty if nobody were refused, but at most longWait after the last came
 }
 
 // A Load counts the transactions that wait in one queue, and all of the client's. Callers that only move from queue to queue are no flood.
@@ -64,7 +66,7 @@ func (d *Door) Admits(l Load, timeout, now time.Duration) bool {
 		d.movedAt = now
 	}
 	d.sample(l, timeout, now)
-	d.came++
+	d.noteDemand(now)
 	if d.isClosed(now) && l.Waiting >= fewWaiting && d.waitFor(l) > shortWait {
 		d.refusedAt, d.hasRefused = now, true
 		return false
@@ -74,6 +76,15 @@ func (d *Door) Admits(l Load, timeout, now time.Duration) bool {
 	isFull := hasGrown && !d.hasStopped(now) && d.waitFor(l) > window.MayWait(timeout, d.pace())
 	d.wasFull, d.hasRefused = d.wasFull || isFull, d.hasRefused || isFull
 	return !isFull
+}
+
+// noteDemand counts a newcomer, and opens the door if the queue could have served all before it.
+// Refusals alone do not show a flood, since a shut door also refuses a burst.
+func (d *Door) noteDemand(now time.Duration) {
+	if now > d.caughtUpAt {
+		d.closedUntil = 0
+	}
+	d.came, d.caughtUpAt = d.came+1, min(max(d.caughtUpAt, now)+d.pace(), now+longWait)
 }
 
 // Served notes that a transaction has had its turn while others wait.
@@ -128,6 +139,6 @@ func (d *Door) sample(l Load, timeout, now time.Duration) {
 	d.came, d.wasFull, d.hasRefused = 0, false, false
 	if d.growth == floodSamples && d.waitFor(l) > min(longWait, timeout/2) && !d.isClosed(now) {
 		d.closedFor = cmp.Or(2*d.closedFor, firstClosed)
-		d.closedUntil, d.refusedAt = now+d.closedFor, now
+		d.closedUntil, d.refusedAt, d.caughtUpAt = now+d.closedFor, now, now+longWait
 	}
 }

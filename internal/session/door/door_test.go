@@ -107,3 +107,21 @@ func TestAFloodWithLittleTimeIsKeptShortToo(t *testing.T) {
 		t.Error(q.waiting, "wait in the flood")
 	}
 }
+
+func TestBurstsThatFollowAFloodAreServedAgain(t *testing.T) {
+	q := &queue{}
+	bursts := func(seconds int) {
+		for range seconds {
+			for range 6 {
+				q.come()
+			}
+			q.run(time.Second, 0, 0)
+		}
+	}
+	q.run(8*time.Second, 0, 3*step)
+	bursts(3)
+	q.refused = 0
+	if bursts(30); q.refused > 0 {
+		t.Error(q.refused, "are refused")
+	}
+}
