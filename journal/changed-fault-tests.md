@@ -137,7 +137,7 @@ The reader wrote none of them, and read every changed or deleted test, oracle, r
 | Test | What it no longer demands |
 |---|---|
 | The random rogue | Habits during the storm, in half of its seeds. It also has one quiet habit fewer. In return it [finds the planted stalls more often](a-random-rogue.md#making-it-find-more) |
-| `TestADiskWithNothingFreeOpens` | That a disk with no reserve opens, such as one that filled under ead48d02. No marked test shows that it does not |
+| `TestADiskWithNothingFreeOpens` | That a disk with no reserve opens, such as one that filled under ead48d02. A marked test now shows that it does not |
 | `TestAFillTakesNoSaltOfAnExpiredValueOnItsSuppliersWord` | A true salt when no second firm answers. The copy then takes its supplier's word, and no marked test shows that |
 | `TestARevokedGatewayIsNotHealthy` | That the other gateway is healthy at once after the revocation. With the wait moved before that, it lacked the union's time in one run of four, on crowded cores. The cause was not found |
 | `TestNoReportIsRepeatedSoonerThanPeersAnswer` | That a stall of a possible stand-in, which pings seldom, slows the reports. It failed so at seed 1, and now pauses a member instead |

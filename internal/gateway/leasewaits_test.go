@@ -13,6 +13,7 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/reference"
 )
 
@@ -136,12 +137,17 @@ func TestLocksThatWaitForAStoppedShardTakeNoTurn(t *testing.T) {
 func TestNoGatewayEndsALeaseWhoseRenewalWaitsAtAnother(t *testing.T) {
 	t.Parallel()
 	u, g := serving(t, 1)
+	holdARenewalPastItsTerm(t, u, g, func(*testing.T, *etcd.Client) {})
+}
+
+func holdARenewalPastItsTerm(t *testing.T, u union, g *gateway.Gateway, onceGranted func(*testing.T, *etcd.Client)) {
 	ctx, c, other := t.Context(), dial(t, g, nil), dial(t, open(t, u.config(t, "c5")), nil)
 	const term = 8
 	must(other.Grant(ctx, anHour)) // so that it follows the leases
 	held := must(c.Grant(ctx, term)).ID
 	release := g.HoldRenewal(int64(held))
 	dead := must(c.Grant(ctx, 2*term)).ID
+	onceGranted(t, c)
 	exists := func(id etcd.LeaseID) bool {
 		return slices.ContainsFunc(must(other.Leases(ctx)).Leases, func(l etcd.LeaseStatus) bool { return l.ID == id })
 	}

@@ -1,6 +1,6 @@
 # One gateway ended leases whose renewals waited at another
 
-> **Current.**
+> **Current.** Fixed, except for a firm that is at its quota.
 
 Found by the first run of `TestLongTenThousandLeasesOutlastAnOverloadALostGatewayAStoppedShardAndAStalledCouncil`.
 
@@ -22,7 +22,7 @@ Our first test lost the renewal's frames. The notice then waited behind them too
 
 **Cost.** While renewals are late, up to 8 bytes for each lease five times a term. Those leave versions and use quota, and at the quota no notice is written.
 
-**Tests.** `TestNoGatewayEndsALeaseWhoseRenewalWaitsAtAnother`, and the long test above.
+**Tests.** `TestNoGatewayEndsALeaseWhoseRenewalWaitsAtAnother`, and the long test above. Its twin at the quota is marked.
 
 **The long test afterwards.** With the flood in its own process it was run once, with six more minutes of calm. None of 10,000 leases ended in 999,070 renewals, and 407 holders passed a lock round with no two passing its guard.
 The flood got only 209 puts served, as the renewals go first and the three cores were full. With `retention` at 30 s, the three busy disks held 313, 314 and 400 MiB at second 330, and 323, 327 and 394 MiB four minutes later.

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
 // A smallFS says that it has a size, and notes whether its files have ever outgrown that.
@@ -154,12 +156,21 @@ func TestADiskWhoseDirectoryIsDeletedStops(t *testing.T) {
 	_ = d.Close() // which has nowhere to write
 }
 
+func TestADiskWithNothingFreeOpens(t *testing.T) { openWithNothingFree(t, true) }
+
+// So it is with one that filled under ead48d02.
+func TestADiskWithNothingFreeAndNoReserveOpens(t *testing.T) {
+	knownbug.Open(t, "a full disk cannot start", "no space left on device")
+	openWithNothingFree(t, false)
+}
+
 // All of its files of values are garbage, so deleting any would make room.
-func TestADiskWithNothingFreeOpens(t *testing.T) {
+func openWithNothingFree(t *testing.T, hasReserve bool) {
 	fs := &smallFS{FS: vfs.NewMem()}
 	d := openByHand(fs)
-	d.keepsReserve = true
-	d.growReserve()
+	if d.keepsReserve = hasReserve; hasReserve {
+		d.growReserve()
+	}
 	d.putRoomy(Settled)
 	for i := range uint64(roomValues) {
 		d.Delete(slotKey(testShard, i))
