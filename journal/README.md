@@ -235,4 +235,5 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [documents-that-disagreed.md](documents-that-disagreed.md): how each of fifteen disagreements was settled.
 - [what-disks-keep.md](what-disks-keep.md): the simulator judges what disks keep and free, on narrow links.
 - [deals.md](deals.md): how the simulator and the check from outside judge every kind of transaction.
+- [a-starved-relay.md](a-starved-relay.md): why an overload of payments still fails on four cores, and what full servers serve.
 - [doors-and-shares.md](doors-and-shares.md): which transactions a client refuses, and when servers hold a firm's flood back.

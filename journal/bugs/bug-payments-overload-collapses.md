@@ -1,6 +1,6 @@
 # In an overload of payments, servers replaced each other until almost none was made
 
-> **Current.** Mended.
+> **Current.** Mended. On a slow host the script still fails, for [another cause](../a-starved-relay.md).
 
 **Found by** an independent, model-run test, with the script `payments-overload-collapses`.
 
