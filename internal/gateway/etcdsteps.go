@@ -12,7 +12,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway/front"
 	"quayside.example/ledgerwatch/internal/gateway/lease"
@@ -180,7 +179,7 @@ func (p *plan) attempt(ctx context.Context, q *pb.TxnRequest) (isDone bool, err 
 		return false, err
 	}
 	spans := deletedSpans(p.branch)
-	if len(spans) == 0 || p.isEmpty() && !needsTrace(p.client.Charter(), spans) {
+	if len(spans) == 0 || p.isEmpty() && !NeedsTrace(p.client.Charter(), spans...) {
 		return p.commit(p.txn)
 	}
 	// That draft has shown that the ranges' shards serve, and that the keys are few enough. Only now is it worth holding up others' writes.
@@ -261,13 +260,6 @@ func deletedSpans(branch []*pb.RequestOp) (spans []reference.Span) {
 		}
 	}
 	return spans
-}
-
-// needsTrace reports whether a delete of some spans must raise its fence even if they are empty.
-// A recovery may have lost keys there, and the fence's trace keeps salvage from bringing them back.
-func needsTrace(union *charter.Charter, spans []reference.Span) bool {
-	wasRecovered := func(s charter.Shard) bool { return union.NewestRecovery(s) != nil }
-	return union.Rules() >= charter.SixthRules && slices.ContainsFunc(spans, func(s reference.Span) bool { return slices.ContainsFunc(s.Shards(union), wasRecovered) })
 }
 
 // draft makes the branch's transaction out of one that has only its comparisons.

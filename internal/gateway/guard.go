@@ -29,8 +29,8 @@ var powerFor = map[string]rights.Power{
 
 	"GET /healthz": rights.Connect, "GET /v1/openapi.yaml": rights.Connect, "GET /v1/charter": rights.Connect, "POST " + SnapshotPath: rights.Connect,
 	"GET " + RangePath: rights.Connect, "GET " + WatchPath: rights.Connect, "POST /v1/shards/{shard}/page": rights.Connect,
-	"POST /v1/shards/{shard}/keys": rights.Connect,
-	"POST " + LoadPath:             rights.Connect, "POST " + TxnPath: rights.Connect, "POST " + ConsentPath: rights.Connect, "POST " + TransfersPath: rights.Connect,
+	"POST /v1/shards/{shard}/keys": rights.Connect, "POST " + EmptyingPath: rights.Connect,
+	"POST " + LoadPath: rights.Connect, "POST " + TxnPath: rights.Connect, "POST " + ConsentPath: rights.Connect, "POST " + TransfersPath: rights.Connect,
 }
 
 // noPower is one that no policy can give.

@@ -69,6 +69,7 @@ func (g *Gateway) routes() map[string]route {
 		"POST /v1/shards/{shard}/page": g.failingOver(toRead, g.servePage),
 		"POST /v1/shards/{shard}/keys": g.failingOver(toRead, g.serveKeys),
 		"POST " + LoadPath:             g.failingOver(toWrite, g.serveLoad),
+		"POST " + EmptyingPath:         g.failingOver(toWrite, g.serveEmptying),
 
 		"POST " + TxnPath:       g.serveTxn,
 		"POST " + TransfersPath: g.serveTransfers,
@@ -144,7 +145,7 @@ func (g *Gateway) httpHandler() http.Handler {
 func isRead(r *http.Request) bool { return r.Method == http.MethodGet || r.Method == http.MethodHead }
 
 func unrouted(w http.ResponseWriter, r *http.Request) *Problem {
-	if r.URL.Path == TxnPath || r.URL.Path == ConsentPath || r.URL.Path == TransfersPath || r.URL.Path == SnapshotPath {
+	if r.URL.Path == TxnPath || r.URL.Path == ConsentPath || r.URL.Path == TransfersPath || r.URL.Path == SnapshotPath || r.URL.Path == EmptyingPath {
 		w.Header().Set("Allow", "POST")
 		return errReadOnly
 	}

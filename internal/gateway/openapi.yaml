@@ -160,6 +160,21 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "403": {$ref: "#/components/responses/Denied"}
         "503": {$ref: "#/components/responses/Refused"}
+  /v1/emptying:
+    post:
+      operationId: emptying
+      tags: [records]
+      summary: For `clear` and `revert`. It deletes nothing, but keeps salvage from bringing back lost keys with a prefix, as far as the caller may write them.
+      parameters:
+        - {name: prefix, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: It is noted, or no shard needs that.
+          content: {application/json: {schema: {type: object}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
   /v1/txn:
     post:
       operationId: txn

@@ -4,11 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/url"
 	"slices"
 	"strconv"
 	"sync/atomic"
 
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // A transaction has room to compare and delete this many keys, or these bytes of keys.
@@ -23,6 +25,9 @@ type Cleared struct {
 // Clear deletes the keys that a prefix has now, in batches, and returns any limits of the access rules as [Gateway.List] does.
 // Each delete depends on the key's revision, so a late copy of a batch undoes no later write.
 func (g *Gateway) Clear(ctx context.Context, prefix []byte) (c Cleared, limits string, err error) {
+	if err := g.noteEmptying(ctx, prefix); err != nil {
+		return c, "", err
+	}
 	var listed, deleted atomic.Int64
 	limits, err = g.List(ctx, &Listing{Prefix: prefix}, func(records []gateway.Record) error {
 		records = slices.DeleteFunc(slices.Clone(records), func(r gateway.Record) bool { return g.charter().IsLeaseRecord(r.Key()) })
@@ -31,6 +36,15 @@ func (g *Gateway) Clear(ctx context.Context, prefix []byte) (c Cleared, limits s
 		return each(ctx, len(batches), g.Parallel, func(ctx context.Context, i int) error { return g.deleteBatch(ctx, batches[i], &deleted) })
 	})
 	return Cleared{deleted.Load(), listed.Load() - deleted.Load()}, limits, err
+}
+
+// noteEmptying stands for the deletes of the keys that a recovery has lost, and that no listing shows. Salvage would otherwise bring them back.
+func (g *Gateway) noteEmptying(ctx context.Context, prefix []byte) error {
+	if !gateway.NeedsTrace(g.charter(), reference.Prefix(prefix)) {
+		return nil
+	}
+	_, err := g.call(ctx, g.Patience, gateway.EmptyingPath+"?prefix="+url.QueryEscape(string(prefix)), []byte{})
+	return err
 }
 
 func inBatches(records []gateway.Record) (batches [][]gateway.Record) {

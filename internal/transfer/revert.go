@@ -233,6 +233,9 @@ func (p *planner) add(c Change) {
 
 // Revert makes a reversal's changes, and notes in each what became of it. It is safe to run again.
 func (g *Gateway) Revert(ctx context.Context, r *Reversal) error {
+	if err := g.noteEmptying(ctx, r.prefix); err != nil {
+		return err
+	}
 	g.Progress.begin("set back", 0, "")
 	err := each(ctx, len(r.Changes), g.Parallel, func(ctx context.Context, i int) error {
 		c := &r.Changes[i]

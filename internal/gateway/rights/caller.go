@@ -52,6 +52,19 @@ func (c *Caller) Write(span reference.Span) error {
 	return c.cover("write", c.write, []reference.Span{span})
 }
 
+// Writable returns the parts of a span that the caller may write.
+func (c *Caller) Writable(span reference.Span) (parts reference.Spans) {
+	if c == nil {
+		return reference.Spans{span}
+	}
+	for _, held := range c.write {
+		if part := (reference.Span{From: max(held.From, span.From), To: min(held.To, span.To)}); part.From < part.To {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
 // Reads reports whether the caller may read a key.
 func (c *Caller) Reads(key []byte) bool { return c == nil || c.read.Has(key) }
 
