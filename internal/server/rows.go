@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -29,6 +30,7 @@ const (
 	rowNote        = 'M' // shard name → what package member notes where earlier rules keep too little
 	rowWatermark   = 'R' // seats → the highest that the server has given in them
 	rowWitness     = 'C' // what package witness keeps of past epochs
+	rowLead        = 'J' // nanoseconds by which the union's time was ahead of the server's wall clock
 	rowEvidence    = 'X' // name → an evidence file
 	rowHeldSince   = 'W' // name → when that was first held, in seconds since 1970
 )
@@ -39,6 +41,7 @@ type rows struct {
 	version  int // of the last amendment that is kept
 	newest   map[chain.Incarnation]uint64
 	nextSeal uint64
+	lead     time.Duration
 	// earlierKeys are the servers that this one has taken over from.
 	earlierKeys map[charter.ID]bool
 }
@@ -47,7 +50,7 @@ type rows struct {
 func openRows(d disk.Disk, checker *charter.Checker, self charter.ID) (*rows, error) {
 	r, union := newRows(d), checker.Charter()
 	r.version = union.Founding().Version()
-	if err := r.loadSeals(); err != nil {
+	if err := errors.Join(r.loadSeals(), r.loadLead()); err != nil {
 		return nil, err
 	}
 	if err := r.each(rowOwner, func(_, kept []byte) error { return r.checkOwner(kept, union, self) }); err != nil {

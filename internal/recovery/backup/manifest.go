@@ -25,6 +25,8 @@ type Manifest struct {
 	// Owner is that server's ID. The first release gave none.
 	Owner charter.ID `json:"owner,omitempty"`
 	Time  time.Time  `json:"time"` // by the server's clock; the copy has all that it had by then
+	// Lead is by how much the union's time was ahead of that clock, when the server last knew both. Earlier releases gave none.
+	Lead time.Duration `json:"lead,omitempty"`
 	// Unreceipted are the shards of which no receipt shows that the copy has every write from before that time.
 	Unreceipted []charter.Shard `json:"unreceipted,omitempty"`
 	// Kept says that there is no copy: the manifest describes a disk that has survived.
@@ -35,7 +37,7 @@ type Manifest struct {
 }
 
 func (m *Manifest) describe(o *server.Offline) error {
-	var badShards, badAmendments error
+	var badShards, badAmendments, badLead error
 	m.Union, m.Owner = o.Union.String(), o.Server
 	m.Shards, badShards = o.Remains()
 	for s, remains := range m.Shards {
@@ -46,7 +48,8 @@ func (m *Manifest) describe(o *server.Offline) error {
 		}
 	}
 	m.Amendments, badAmendments = o.Amendments()
-	return errors.Join(badShards, badAmendments)
+	m.Lead, badLead = o.Lead()
+	return errors.Join(badShards, badAmendments, badLead)
 }
 
 func manifestPath(path string) string {

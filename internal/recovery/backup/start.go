@@ -51,14 +51,14 @@ func (p *Plan) startAbove(manifests []*Manifest, successor *charter.Charter) err
 // If that time was ahead of the copy's wall clock, it has stayed as far ahead.
 func (m *Manifest) reached(now time.Time) time.Time {
 	highest := min(m.clock(), reference.EndOfTime).Wall().Add(revisionsLead)
-	if lead := m.lead(); lead > time.Second && now.Add(lead+sleepsFor).After(highest) {
+	if lead := max(m.Lead, m.lead()); lead > time.Second && now.Add(lead+sleepsFor).After(highest) {
 		return now.Add(lead + sleepsFor)
 	}
 	return highest
 }
 
 // lead returns by how much the union's time was at least ahead of the copy's own. That is the time of its stalest shard,
-// but for those that it may be behind in.
+// but for those that it may be behind in. It serves for a copy with no Lead, and is too small if the server ran on after its union.
 func (m *Manifest) lead() time.Duration {
 	var current, all []reference.Time
 	for s, remains := range m.Shards {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/recovery/backup"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -55,18 +54,26 @@ func TestAKeptDiskIsDatedByWhenItsServerStopped(t *testing.T) {
 	}
 }
 
+// The server is started once after its union has stopped. The manifest's date is moved on, to stand for a long wait before that.
 func TestAKeptDiskIsNotDatedByALaterStart(t *testing.T) {
-	knownbug.Open(t, "restarted-kept-disk-reuses-revisions", "the lead is hidden")
 	s := newScene(t, 4, 4)
+	s.Amend(charter.Change{Kind: charter.SetTerm, Name: "start", Term: time.Now().Add(time.Hour).UTC().Format(time.RFC3339)})
+	for start := uint64(reference.TimeOf(s.Charter.StartOfTime())); s.put("kept") < start; {
+	}
 	s.put("kept")
 	s.Stop(slices.Concat(s.councillors(), []string{"s1", "s2", "s3", "s4"})...)
-	stopped := time.Now()
 	time.Sleep(2 * time.Second)
 	s.Start(s.a)
 	time.Sleep(3 * time.Second)
 	s.Stop(s.a)
 	m, err := backup.Describe(s.DataDir(s.a), filepath.Join(t.TempDir(), "kept"))
-	if s.must(err); m.Time.Sub(stopped) > time.Second {
-		t.Errorf("the lead is hidden: it is dated %v after its clocks stopped", m.Time.Sub(stopped))
+	s.must(err)
+	m.Time = m.Time.Add(10 * time.Minute)
+	others := slices.DeleteFunc([]string{"s1", "s2", "s3", "s4"}, func(name string) bool { return name == s.a })
+	s.wipe(slices.Concat(s.councillors(), others)...)
+	reached := time.Now().Add(time.Hour)
+	s.succeed([]*backup.Manifest{m})
+	if start := s.Charter.StartOfTime(); start.Before(reached) {
+		t.Errorf("the successor starts %v below what the union's time would have reached", reached.Sub(start))
 	}
 }
