@@ -67,6 +67,8 @@ Independent, model-run reviews of ead48d02 listed every known way to lose data, 
 | Given-up writes that only an archive has cannot be salvaged | **Open.** They stay in the archive, and `archive history` lists them as given up |
 | `salvage show` lists refused payments | [Mended](bugs/bug-salvage-lists-refused-payments.md) |
 | Salvage undoes a delete that found nothing | [Mended](what-salvage-may-repeat.md) |
+| Salvage undoes a `clear` or a `revert` | [Mended](bugs/bug-salvage-undoes-a-clear.md) |
+| A successor from a disk whose server was started once more reuses revisions | [Mended](bugs/bug-restarted-kept-disk-reuses-revisions.md), but for the disks of earlier releases |
 | An index leaves out an unreadable file | [Mended](bugs/bug-an-error-taken-for-an-absence.md) |
 | An idle shard is slow to become exportable if its leader keeps no archive | **Open.** It is a refusal for up to a minute |
 | A salvage file's warning goes with its server's eviction | [Mended](bugs/bug-evicted-disk-is-never-salvaged.md), and the guide evicts last |

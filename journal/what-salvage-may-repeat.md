@@ -30,4 +30,6 @@ A delete of a range is traced by its fence, under the prefix that its keys share
 **Cost.** Nothing on a shard that was never recovered. On one that was, one more item of the state for such a delete, of at most 131,072 in all, and a fence for an empty range. A repeated insert reads up to 66 items.
 Keys share traces. After 1,000 such deletes on a shard, 1.5% of its lost inserts go to a person needlessly, by arithmetic. The trusted code grew by about 35 lines.
 
-**What it does not cover.** `ledgerwatch clear` deletes the keys that it lists, one by one, and so does `revert`. Neither leaves a trace for a lost key, as an independent, model-run test showed (`salvage-undoes-a-clear`). That is open: they would need a fence, which HTTP does not offer. A later restore can lose a trace, but [a salvage file that has the delete](bugs/bug-salvage-undoes-a-lost-vain-delete.md) makes up for it.
+`clear` and `revert` delete only keys that they list, so they [ask for a fence first](bugs/bug-salvage-undoes-a-clear.md).
+
+**What it does not cover.** A later restore can lose a trace, but [a salvage file that has the delete](bugs/bug-salvage-undoes-a-lost-vain-delete.md) makes up for it.

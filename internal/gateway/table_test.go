@@ -112,6 +112,9 @@ func manyKeyRows() []row {
 		{gateway.OK, "", 200, "POST " + gateway.ConsentPath, puts("k"), 0, nil},
 		{gateway.Invalid, "", 400, "POST " + gateway.ConsentPath, "?", 0, nil},
 
+		{gateway.OK, "", 200, "POST " + gateway.EmptyingPath, "", 0, nil},
+		{gateway.Invalid, "", 400, "POST " + gateway.EmptyingPath + "?limit=1", "", 0, nil},
+
 		{gateway.OK, "", 200, load, batch("imported"), 0, nil},
 		{gateway.Invalid, "", 400, load, "?", 0, nil},
 		{gateway.Denied, "", 403, load, batch("h/secret/"), 0, nil},

@@ -5,6 +5,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Lost data (L)
 
+- [bug-salvage-undoes-a-clear.md](bug-salvage-undoes-a-clear.md): salvage brought lost keys back under a prefix that `clear` or `revert` had emptied.
 - [bug-salvage-undoes-a-lost-vain-delete.md](bug-salvage-undoes-a-lost-vain-delete.md): a lost delete that had found nothing did not keep an older put out.
 - [bug-parity-seals-in-the-damage.md](bug-parity-seals-in-the-damage.md): a bit that flipped while a gateway ran still lost its receipts.
 - [bug-restored-shard-believes-a-lost-commit.md](bug-restored-shard-believes-a-lost-commit.md): after two restores, one shard committed a payment that another had aborted.
@@ -154,6 +155,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Wrong answers (W)
 
+- [bug-restarted-kept-disk-reuses-revisions.md](bug-restarted-kept-disk-reuses-revisions.md): one start of a surviving server hid how far the time was ahead. Open for the disks of earlier releases.
 - [bug-successor-from-a-kept-disk-reuses-revisions.md](bug-successor-from-a-kept-disk-reuses-revisions.md): a kept disk was dated too late, which hid how far the time was ahead.
 - [bug-archive-export-at-a-lost-revision-when-ahead.md](bug-archive-export-at-a-lost-revision-when-ahead.md): a bound by the wall clock let an export through at a lost revision.
 - [bug-lost-version-passes-when-time-is-ahead.md](bug-lost-version-passes-when-time-is-ahead.md): a revision was compared with a restore's date, and a guard on a lost version passed.

@@ -14,4 +14,4 @@
 
 **Test.** `TestAKeptDiskIsDatedByWhenItsServerStopped`.
 
-**What is open.** A second test, `restarted-kept-disk-reuses-revisions`, started that server once after the disaster. Any start writes the log, while the shards' clocks stand still. The server should store the lead while it hears the time. That was not built. `TestAKeptDiskIsNotDatedByALaterStart` is marked.
+**Afterwards.** A second test started that server once after the disaster, which moved the date. So [the server now stores the lead](bug-restarted-kept-disk-reuses-revisions.md), and the date serves only for disks that lack it.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/recovery/backup"
 	"quayside.example/ledgerwatch/reference"
 )
@@ -54,8 +55,18 @@ func TestAKeptDiskIsDatedByWhenItsServerStopped(t *testing.T) {
 	}
 }
 
-// The server is started once after its union has stopped. The manifest's date is moved on, to stand for a long wait before that.
 func TestAKeptDiskIsNotDatedByALaterStart(t *testing.T) {
+	succeedFromARestartedDisk(t, func(*backup.Manifest) {})
+}
+
+// Earlier releases store no lead.
+func TestAnEarlierReleasesDiskIsNotDatedByALaterStart(t *testing.T) {
+	knownbug.Open(t, "restarted-kept-disk-reuses-revisions with no stored lead", "below what the union's time would have reached")
+	succeedFromARestartedDisk(t, func(m *backup.Manifest) { m.Lead = 0 })
+}
+
+// succeedFromARestartedDisk starts a server once after its union has stopped. The manifest's date is moved on, to stand for a long wait before that.
+func succeedFromARestartedDisk(t *testing.T, edit func(*backup.Manifest)) {
 	s := newScene(t, 4, 4)
 	s.Amend(charter.Change{Kind: charter.SetTerm, Name: "start", Term: time.Now().Add(time.Hour).UTC().Format(time.RFC3339)})
 	for start := uint64(reference.TimeOf(s.Charter.StartOfTime())); s.put("kept") < start; {
@@ -69,6 +80,7 @@ func TestAKeptDiskIsNotDatedByALaterStart(t *testing.T) {
 	m, err := backup.Describe(s.DataDir(s.a), filepath.Join(t.TempDir(), "kept"))
 	s.must(err)
 	m.Time = m.Time.Add(10 * time.Minute)
+	edit(m)
 	others := slices.DeleteFunc([]string{"s1", "s2", "s3", "s4"}, func(name string) bool { return name == s.a })
 	s.wipe(slices.Concat(s.councillors(), others)...)
 	reached := time.Now().Add(time.Hour)
