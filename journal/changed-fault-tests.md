@@ -150,3 +150,7 @@ The reader wrote none of them, and read every changed or deleted test, oracle, r
 
 **As strict or stricter:** the rest, which takes in the other tests that lost their marks, the oracle's `Untouched` and rolls, and `two-stories`. `TestTwoColludersFalseListingIsProven` fails without its mend, and its old text passes at seeds 0 and 1.
 To have today's two liars lie in every claim ended in a refused listing at seed 1. The old text lets a fourth server lie there too, so the new one is kept.
+
+## After that reading
+
+`TestAKeptDiskIsNotDatedByALaterStart` was marked, and checked a manifest's date. [The mend](bugs/bug-restarted-kept-disk-reuses-revisions.md) leaves that date late, and no longer depends on it. So the test now checks the successor's start, after the same stops and starts and with the time an hour ahead. It fails without the stored lead. Nobody else has checked it.
