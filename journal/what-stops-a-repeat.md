@@ -87,7 +87,8 @@ Each time a copy had relied on the present state of something that another may c
 A script tried this on real processes, for 25 s under each version of the rules and through the switch. It sent three copies of each batch of three payments within a second, while a worker kept deleting the records and funding the payer.
 Before the mend, 2,100 of 3,528 results were of a payment that was made twice, or were false. After it none of 4,185 was, though 2,273 were `unknown`, as the worker left few records to find. It did not meet the race that rules 5 still have. The cost was not timed, as the machine was crowded.
 
-That comparison tells when a key was deleted, so it needs the right to read. A firm that may only write asks for a key that was never written. One that may only create cannot put a deleted key anyway.
+That comparison tells when a key was deleted, so it needs the right to read. For a firm that may only write, only the first copy pays. At first it asked for a key that was never written, which [barred a record's name for good](bugs/bug-named-batch-never-pays-a-reused-record.md). One that may only create cannot put a deleted key anyway.
+A record can also be replaced, so [a conflict with a newer value](bugs/bug-named-batch-calls-its-own-payment-a-conflict.md) needs the call closed.
 
 **The claims lie where no grant moves them.**
 

@@ -86,13 +86,50 @@ func TestTheRepeatOfANamedBatchPaysNothingWhoseRecordWasDeleted(t *testing.T) {
 	})
 }
 
-// overtaken makes a named call of two payments. While its transaction is on its way, another copy pays, and a worker deletes the first record.
-func overtaken(t *testing.T, rules func(*charter.Draft), before func(door)) {
-	u, g := serving(t, 4, rules)
-	d, c := door{t, g}, u.Client("c5")
-	d.openTheDay()
+func TestTheRepeatOfANamedBatchCallsNoPaymentAConflictWhoseRecordWasReplaced(t *testing.T) {
+	underEachRules(t, func(t *testing.T, rules func(*charter.Draft)) {
+		_, g := serving(t, 4, rules)
+		d := door{t, g}
+		d.openTheDay()
+		for name, last := range map[string]string{"open": "ok", "closed": "short"} {
+			d.put("pay/3"+name, "void")
+			amount := map[string]int{"ok": 1, "short": 500}[last]
+			batch := []string{paying("pay/1"+name, "a", "b", 1), paying("pay/2"+name, "a", "b", 2), paying("pay/3"+name, "a", "b", 4), paying("pay/4"+name, "a", "b", amount)}
+			d.wantOutcomes("ok ok conflict "+last, batch, gateway.IdempotencyHeader, name)
+			d.want(200, "PUT", "/v1/kv/pay/1"+name, "settled")
+			d.want(200, "DELETE", "/v1/kv/pay/2"+name, "")
+			d.put("pay/2"+name, "another")
+			d.wantOutcomes("unknown unknown conflict "+last, batch, gateway.IdempotencyHeader, name)
+		}
+		d.holds("acct/a", "93")
+	})
+}
+
+func TestAPayerThatMayNotReadItsRecordsPaysOnceUnderEachName(t *testing.T) {
+	underEachRules(t, func(t *testing.T, rules func(*charter.Draft)) {
+		u, g := serving(t, 4, rules, func(d *charter.Draft) {
+			d.Access = []charter.Rule{{Prefix: "inbox/", Read: []string{"f2"}, Write: []string{"f1", "f2"}}}
+		})
+		d := door{t, g}
+		d.openTheDay()
+		d.want(200, "PUT", "/v1/kv/inbox/2", "void")
+		batch := []string{paying("inbox/1", "a", "b", 1), paying("inbox/2", "a", "b", 2)}
+		d.wantOutcomes("ok unknown", batch, gateway.IdempotencyHeader, "one")
+		for _, record := range []string{"inbox/1", "inbox/2"} {
+			must(u.Client("c2").Delete(labtest.Context(t), []byte(record)))
+		}
+		d.wantOutcomes("unknown unknown", batch, gateway.IdempotencyHeader, "one")
+		d.holds("acct/a", "99")
+		d.wantOutcomes("ok ok", batch, gateway.IdempotencyHeader, "two")
+		d.holds("acct/a", "96")
+	})
+}
+
+// holdFirstCopy begins a named call of two payments. It gives each of its transactions to be sent later, and then its outcomes.
+func holdFirstCopy(u union) (held chan func(), ended chan []batching.Outcome) {
+	c := u.Client("c5")
 	transact := func(txn client.Txn, done func(*client.TxnResult, error)) { c.StartTxn(txn, time.Minute, done) }
-	held, ended := make(chan func(), 8), make(chan []batching.Outcome, 1)
+	held, ended = make(chan func(), 8), make(chan []batching.Outcome, 1)
 	batching.Door{
 		Name: "one", Self: u.Charter.Named("c5").ID, Charter: c.Charter, Now: time.Now, Claim: transact,
 		Probe:    func(_ []byte, done func(error)) { done(nil) },
@@ -100,6 +137,26 @@ func overtaken(t *testing.T, rules func(*charter.Draft), before func(door)) {
 		Transact: func(txn client.Txn, done func(*client.TxnResult, error)) { held <- func() { transact(txn, done) } },
 	}.Start([]client.Transfer{{Record: "pay/1", From: "acct/a", To: "acct/b", Amount: 1}, {Record: "pay/2", From: "acct/a", To: "acct/b", Amount: 2}},
 		func(outcomes []batching.Outcome) { ended <- outcomes })
+	return held, ended
+}
+
+func TestUnderRules5NoCopyCallsAPaymentAConflictThatTheFirstMayYetMake(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 4, underFifthRules)
+	d := door{t, g}
+	d.openTheDay()
+	d.put("pay/1", "void")
+	held, _ := holdFirstCopy(u)
+	<-held
+	d.wantOutcomes("unknown ok", []string{paying("pay/1", "a", "b", 1), paying("pay/2", "a", "b", 2)}, gateway.IdempotencyHeader, "one")
+}
+
+// overtaken makes a named call of two payments. While its transaction is on its way, another copy pays, and a worker deletes the records.
+func overtaken(t *testing.T, rules func(*charter.Draft), before func(door)) {
+	u, g := serving(t, 4, rules)
+	d := door{t, g}
+	d.openTheDay()
+	held, ended := holdFirstCopy(u)
 	late := <-held
 	before(d)
 	d.wantOutcomes("ok ok", []string{paying("pay/1", "a", "b", 1), paying("pay/2", "a", "b", 2)}, gateway.IdempotencyHeader, "one")

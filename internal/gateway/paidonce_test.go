@@ -315,11 +315,15 @@ func TestAPolicyCallsNoPaidPaymentDenied(t *testing.T) {
 	if again := post(200, keyed, "paid"); !again.Repeated || again.Revision != first.Revision || again.Branch != "then" {
 		t.Errorf("the repeat of an idempotency key gets %+v", again)
 	}
+	consumed := fmt.Sprintf(recordedPayment, "", "3")
+	d.txn("then", consumed, gateway.IdempotencyHeader, "consumed")
+	d.want(200, "DELETE", "/v1/kv/pay/3", "")
+	post(504, consumed, "consumed") // it has a get, as showing does
 	post(504, showing, "shown")
 	post(403, fmt.Sprintf(recordedPayment, "", "2"), "new")
 	post(403, keyed, "new")
 	post(403, strings.Replace(keyed, `"1"`, `"2"`, 1), "paid")
-	d.wantBalances(map[string]string{"a": "88", "b": "111"})
+	d.wantBalances(map[string]string{"a": "78", "b": "121"})
 }
 
 func TestTheBooksBindABranchThatAComparedValueDoesNotTake(t *testing.T) {

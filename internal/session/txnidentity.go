@@ -70,9 +70,7 @@ func IsClaim(t *Txn) bool { return t.isClaim }
 
 // Barred returns a transaction that its caller may no longer make. It has no effect, and is denied unless it is the repeat of one that has ended.
 func Barred(t Txn) Txn {
-	if t.isBarred = true; len(t.Records()) > 0 {
-		t.IdempotencyKey = "" // they settle it
-	}
+	t.isBarred = true
 	return t
 }
 

@@ -195,6 +195,11 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-named-batch-pays-after-a-grant.md](bug-named-batch-pays-after-a-grant.md): a change of rights moved the claims by which a batch's copies agree.
 - [bug-named-batch-pays-after-the-switch.md](bug-named-batch-pays-after-the-switch.md): the switch to rules 6 moved those claims too.
 - [bug-named-batch-pays-twice.md](bug-named-batch-pays-twice.md): only a record, which can be deleted, kept a batch's repeat from paying.
+- [bug-named-batch-calls-its-own-payment-a-conflict.md](bug-named-batch-calls-its-own-payment-a-conflict.md): a batch's repeat took a replaced record for another payment's.
+- [bug-rules-5-batch-pays-after-a-conflict.md](bug-rules-5-batch-pays-after-a-conflict.md): a held first copy paid once the record in its way was deleted.
+- [bug-rules-5-blind-payer-repeat-pays-twice.md](bug-rules-5-blind-payer-repeat-pays-twice.md): a later copy paid though it could not look at the record.
+- [bug-named-batch-never-pays-a-reused-record.md](bug-named-batch-never-pays-a-reused-record.md): a named batch asked for a key that was never written.
+- [bug-paid-repeat-is-denied-once-its-record-is-consumed.md](bug-paid-repeat-is-denied-once-its-record-is-consumed.md): a forbidden transaction with a record lost its idempotency key.
 - [bug-comparison-is-taken-for-a-label.md](bug-comparison-is-taken-for-a-label.md): a verdict named the wrong branch.
 - [bug-late-copy-after-a-denial.md](bug-late-copy-after-a-denial.md): behind nginx, a copy of a denied write applied after a grant.
 - [bug-fresh-consent-is-called-used.md](bug-fresh-consent-is-called-used.md): the client guessed that a denied payment had been made.

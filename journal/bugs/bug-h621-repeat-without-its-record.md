@@ -22,6 +22,9 @@ The tests are `TestALateRepeatLearnsFromHistoriesWhatItFound` and `TestNoRepeatI
 No server has such a value. A 200 without the value would not do: programs would take the key for absent.
 It is also "unknown" if its firm has lost the right to read a key that it got. To give the value then would break the access rules, for any client of the firm that knows the call.
 
+**It is no wrong answer.** "Not paid" may be said only when it is known and final, and otherwise the answer must be the first outcome or "unknown". Today's meets that: the repeat applies nothing, gets 504, and is told its branch and revision.
+What stays open is the stronger promise that a repeat gets the first answer whole. No further mend was attempted after the one below.
+
 **Tried.** A shard held its horizon for 25 hours at any transaction with an idempotency key that had got one of its keys. With `sim --deals --keeping`, four seeds of six then kept versions that had expired, against none without it.
 One such call a day would override the firms' terms for a whole shard, and nginx gives every call a key. To keep single values would need fills and moves to carry them apart from the horizon, which was not built.
 Firms that accept the cost can have it now, by `set-term history-window 25h`. A value that a restore has lost is on no disk, so for that no fix is possible.

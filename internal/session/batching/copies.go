@@ -13,12 +13,15 @@ import (
 )
 
 // A proxy or a caller may send one named call to several doors, and a copy may arrive after the caller has had another's answer.
-// Whatever a copy has answered must stay true, so no copy may rely on anything that can be undone: not on a record, which can be deleted, nor on a right.
+// Whatever a copy has answered must stay true, so no copy may rely on anything that can be undone: not on a record, which can be replaced or deleted, nor on a right.
 //
 // For each payer the copies agree by two idempotency keys, at a place that no grant moves. Each copy first claims `begun`, and so learns
 // the revision at which the call began. A payment is made only if its record has been absent ever since. So it is made once, and never after a conflict.
 //
-// "Short" and "denied" leave no record. For those the other key decides between two cases, by whoever claims it first:
+// Where neither the copy nor its transaction can see a delete, only the first copy pays.
+//
+// "Short" and "denied" leave no record, and a conflict may be with what has replaced another copy's.
+// For those the other key decides between two cases, by whoever claims it first:
 //
 //   - Before the first copy says "not paid", it claims that key as `closed`. No other copy then pays anything.
 //     It does so only if no payment is refused or in doubt, so a later copy knows that each absent record is unpaid for good.
@@ -44,7 +47,9 @@ func begunBy(transfers []Transfer) claim {
 var (
 	errUnpaidBefore = errors.New("an earlier copy of this call found it short, denied or invalid: to try again, give a new idempotency key")
 	errEnded        = errors.New("an earlier one has ended the call: to try again, give a new idempotency key")
-	errRecordGone   = fmt.Errorf("%w (its record has been deleted since this call began, so this copy paid nothing, but an earlier one may have: read the record's history)", session.ErrStaysUnknown)
+	errInTheWay     = errors.New("its record holds something else")
+	errUnseenRecord = fmt.Errorf("%w (this copy paid nothing, as it may not read whether an earlier one has: have the record's history read by a firm that may)", session.ErrStaysUnknown)
+	errRecordGone   = fmt.Errorf("%w (its record has been replaced or deleted since this call began, so this copy paid nothing, but an earlier one may have: read the record's history)", session.ErrStaysUnknown)
 )
 
 // claimsPrefix begins the keys with which claims are stored. Nothing is written there.
@@ -140,8 +145,13 @@ func (p *payer) pay(b batch) {
 	}
 	p.lookUp(b, func() {
 		for _, o := range b {
-			if errors.Is(o.Err, session.ErrDenied) { // its transaction will find out
+			record := []byte(o.transfer.Record)
+			switch {
+			case !errors.Is(o.Err, session.ErrDenied):
+			case p.seesDelete(record) || !p.Charter().May(p.Self, charter.Write, record): // its transaction will find out
 				o.Err = nil
+			default:
+				o.Err = errUnseenRecord
 			}
 		}
 		p.sendNext(grouped(b.open())...)
@@ -155,6 +165,8 @@ func (p *payer) recallClosed() {
 		for _, o := range p.allowed {
 			if errors.Is(o.Err, errEnded) {
 				o.State, o.Err = Short, errUnpaidBefore
+			} else if p.mayBeReplaced(o) {
+				o.withdraw(errRecordGone)
 			}
 		}
 		p.done()
@@ -164,25 +176,41 @@ func (p *payer) recallClosed() {
 // once returns a transaction that takes its second branch if another copy has put one of its records, even one that is deleted by now.
 // Rules 5 have no such comparison. There an idempotency key stops each copy that sends the same transaction.
 func (p *payer) once(txn session.Txn) session.Txn {
-	union := p.Charter()
 	switch {
 	case p.began == 0:
 		return txn
-	case union.Rules() < charter.SixthRules:
+	case p.Charter().Rules() < charter.SixthRules:
 		txn.IdempotencyKey = p.name(wire.Sum(txn.Terms()).String())
 		return session.Tentative(txn)
 	}
 	for i, absent := range txn.If {
-		switch {
-		case !union.May(p.Self, charter.Write, absent.Key): // it could not put a deleted key
-		case union.May(p.Self, charter.Read, absent.Key):
+		if p.seesDelete(absent.Key) {
 			txn.If[i] = session.AbsentSince(absent.Key, p.began)
-		default: // it may not learn when the key was deleted
-			txn.If[i] = session.AbsentSince(absent.Key, 0)
 		}
 	}
 	return txn
 }
+
+// seesDelete reports whether a transaction may ask when a record was deleted. One that may only create has no need, as it cannot put a deleted key.
+func (p *payer) seesDelete(record []byte) bool {
+	union := p.Charter()
+	return union.Rules() >= charter.SixthRules && union.May(p.Self, charter.Read, record) && union.May(p.Self, charter.Write, record)
+}
+
+// mayBeReplaced reports whether a conflict is with a value that may have taken the place of another copy's record.
+func (p *payer) mayBeReplaced(o *Outcome) bool { return o.State == Taken && o.Revision > p.began }
+
+// needsClosing reports whether an outcome says "not paid", and another copy could make that false.
+// Under rules 5 that goes for every conflict, since the first copy may yet pay once the record is deleted.
+func (p *payer) needsClosing(o *Outcome) bool {
+	if o.State == Taken {
+		return p.mayBeReplaced(o) || p.Charter().Rules() < charter.SixthRules
+	}
+	return o.State == Short || errors.Is(o.Err, session.ErrDenied)
+}
+
+// withdraw puts a doubt in the place of an outcome.
+func (o *Outcome) withdraw(doubt error) { *o = Outcome{Err: doubt, transfer: o.transfer} }
 
 // lookForDelete follows a read that has found no record. If that has a later version, it reads it again, since another copy may just have put it.
 func (d Door) lookForDelete(o *Outcome, then func()) {
@@ -230,7 +258,7 @@ func (p *payer) finish() {
 	isFinal := true
 	for _, o := range p.all {
 		switch {
-		case o.State == Short || errors.Is(o.Err, session.ErrDenied):
+		case p.needsClosing(o):
 			unpaid = append(unpaid, o)
 		case o.State == Failed && !isBeyondEveryCopy(o.Err) && !slices.Contains(p.forbidden, o):
 			isFinal = false
@@ -238,7 +266,11 @@ func (p *payer) finish() {
 	}
 	doubt := func() {
 		for _, o := range unpaid {
-			o.State, o.Err = Failed, doubtOf(o.Err, "another copy of this call may pay it, so give the next a new idempotency key if any")
+			if p.mayBeReplaced(o) {
+				o.withdraw(errRecordGone)
+			} else {
+				o.withdraw(doubtOf(cmp.Or(o.Err, errInTheWay), "another copy of this call may pay it, so give the next a new idempotency key if any"))
+			}
 		}
 		p.done()
 	}

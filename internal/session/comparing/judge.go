@@ -27,6 +27,10 @@ type Client struct {
 
 // Start carries out any transaction that has passed its Check.
 func (c Client) Start(txn session.Txn, deadline time.Time, done func(*session.TxnResult, error)) {
+	if session.IsBarred(&txn) {
+		c.startBarred(txn, deadline, done)
+		return
+	}
 	c.startAtHome(txn, deadline, func(r *session.TxnResult, err error) {
 		if errors.Is(err, session.ErrDenied) {
 			c.confirmDenial(txn, err, deadline, done)

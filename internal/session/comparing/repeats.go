@@ -48,6 +48,17 @@ func (c Client) findMemo(txn session.Txn, home []byte, deadline time.Time, done 
 	})
 }
 
+// startBarred denies a transaction only if neither its records nor its idempotency key show an earlier copy. Absent records may have been deleted.
+func (c Client) startBarred(txn session.Txn, deadline time.Time, done ending) {
+	c.confirmDenial(txn, session.ErrDenied, deadline, func(r *session.TxnResult, err error) {
+		if errors.Is(err, session.ErrDenied) {
+			c.startAtHome(txn, deadline, done)
+		} else {
+			done(r, err)
+		}
+	})
+}
+
 // recallBarred ends a transaction that must have no effect. If its idempotency key is in use, a try that never takes a branch asks for the first outcome.
 // That outcome is unknown if it has results to show, which the caller may have lost the right to read, or if a judge has stored it.
 func (c Client) recallBarred(txn session.Txn, deadline time.Time, done ending) {

@@ -1,0 +1,15 @@
+# Under rules 5, a batch paid what it had called a conflict
+
+> **Current.**
+
+An independent, model-run test found it, by the script `rules-5-batch-pays-after-a-conflict`.
+
+**How it showed.** The first copy of a named batch was frozen after its claim. The second answered `conflict`. The record was deleted, and the first woke and paid.
+
+**Cause.** Rules 5 have no comparison that sees a delete, and a conflict did not close the call.
+
+**Mend.** Under rules 5 every conflict needs the call closed, as `short` does. A copy that has joined says `unknown`.
+
+**Cost.** Under rules 5, a named call with a conflict takes one more claim. It says `unknown` for the conflict while another of that payer's payments is refused or in doubt.
+
+**Test.** `TestUnderRules5NoCopyCallsAPaymentAConflictThatTheFirstMayYetMake`.
