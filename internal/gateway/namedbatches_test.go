@@ -105,11 +105,16 @@ func TestTheRepeatOfANamedBatchCallsNoPaymentAConflictWhoseRecordWasReplaced(t *
 	})
 }
 
+// unreadable lets the door's firm write under a prefix, and not read there.
+func unreadable(prefix string) func(*charter.Draft) {
+	return func(d *charter.Draft) {
+		d.Access = []charter.Rule{{Prefix: prefix, Read: []string{"f2"}, Write: []string{"f1", "f2"}}}
+	}
+}
+
 func TestAPayerThatMayNotReadItsRecordsPaysOnceUnderEachName(t *testing.T) {
 	underEachRules(t, func(t *testing.T, rules func(*charter.Draft)) {
-		u, g := serving(t, 4, rules, func(d *charter.Draft) {
-			d.Access = []charter.Rule{{Prefix: "inbox/", Read: []string{"f2"}, Write: []string{"f1", "f2"}}}
-		})
+		u, g := serving(t, 4, rules, unreadable("inbox/"))
 		d := door{t, g}
 		d.openTheDay()
 		d.want(200, "PUT", "/v1/kv/inbox/2", "void")
@@ -149,6 +154,26 @@ func TestUnderRules5NoCopyCallsAPaymentAConflictThatTheFirstMayYetMake(t *testin
 	held, _ := holdFirstCopy(u)
 	<-held
 	d.wantOutcomes("unknown ok", []string{paying("pay/1", "a", "b", 1), paying("pay/2", "a", "b", 2)}, gateway.IdempotencyHeader, "one")
+}
+
+func TestNoCopyOvertakesOneThatMayNotReadItsRecordsAfterAGrant(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1, unreadable("pay/"))
+	d := door{t, g}
+	d.openTheDay()
+	held, ended := holdFirstCopy(u)
+	late := <-held
+	d.amend(u, charter.Change{Kind: charter.SetAccess})
+	eventually(t, "the shard has the amendment", func() bool { return d.send("GET", "/v1/kv/pay/1", nil).code == 404 })
+	d.wantOutcomes("unknown unknown", []string{paying("pay/1", "a", "b", 1), paying("pay/2", "a", "b", 2)}, gateway.IdempotencyHeader, "one")
+	d.holds("acct/a", "100")
+	late()
+	select {
+	case <-held:
+		t.Error("the first copy sends another transaction")
+	case <-ended:
+	}
+	d.holds("acct/a", "97")
 }
 
 // overtaken makes a named call of two payments. While its transaction is on its way, another copy pays, and a worker deletes the records.

@@ -10,6 +10,8 @@ An independent, model-run test found it, by the script `named-batch-never-pays-a
 
 **Mend.** It asks only that the key is absent, and [only its first copy pays](bug-rules-5-blind-payer-repeat-pays-twice.md), as under rules 5.
 
-**Limit.** From reading, and not tried: a first copy that is held up could pay a second time if the firm is granted `read`, another copy pays, and the record is deleted, all within that copy's timeout.
+**A hole in the first try.** Each copy judged by its own charter whether it may read. After a grant of `read`, a second copy could so pay while the first was held up. The copies now settle by a third claim whether the first pays alone.
 
-**Test.** `TestAPayerThatMayNotReadItsRecordsPaysOnceUnderEachName`.
+**Cost.** Under rules 6, each copy that joins a call makes one more claim for each payer, and so does a first copy that may not read a record. Other first copies pay nothing more.
+
+**Tests.** `TestAPayerThatMayNotReadItsRecordsPaysOnceUnderEachName` and `TestNoCopyOvertakesOneThatMayNotReadItsRecordsAfterAGrant`.

@@ -94,6 +94,7 @@ type payer struct {
 	begun     claim
 	claimAt   []byte // the key with which the copies of a named call agree, or nil
 	hasJoined bool   // another copy came first, and both may pay
+	isAlone   bool   // it came first, and no other may pay
 }
 
 func (p *payer) take(o *Outcome) {

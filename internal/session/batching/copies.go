@@ -18,7 +18,8 @@ import (
 // For each payer the copies agree by two idempotency keys, at a place that no grant moves. Each copy first claims `begun`, and so learns
 // the revision at which the call began. A payment is made only if its record has been absent ever since. So it is made once, and never after a conflict.
 //
-// Where neither the copy nor its transaction can see a delete, only the first copy pays.
+// Where neither the copy nor its transaction can see a delete, only the first copy pays. Under rules 6 a grant could change that midway, so a third key
+// settles it: the first copy claims it as `alone` if it may not read a record, and any other as `together`.
 //
 // "Short" and "denied" leave no record, and a conflict may be with what has replaced another copy's.
 // For those the other key decides between two cases, by whoever claims it first:
@@ -32,7 +33,10 @@ import (
 // A claim is a step that only leaves a memo.
 type claim struct{ key, body string }
 
-var closed, shared = claim{"ended", "closed"}, claim{"ended", "shared"}
+var (
+	closed, shared  = claim{"ended", "closed"}, claim{"ended", "shared"}
+	alone, together = claim{"payers", "alone"}, claim{"payers", "together"}
+)
 
 // begunBy returns the first claim of a call. A different call under the same name has another body.
 func begunBy(transfers []Transfer) claim {
@@ -48,7 +52,7 @@ var (
 	errUnpaidBefore = errors.New("an earlier copy of this call found it short, denied or invalid: to try again, give a new idempotency key")
 	errEnded        = errors.New("an earlier one has ended the call: to try again, give a new idempotency key")
 	errInTheWay     = errors.New("its record holds something else")
-	errUnseenRecord = fmt.Errorf("%w (this copy paid nothing, as it may not read whether an earlier one has: have the record's history read by a firm that may)", session.ErrStaysUnknown)
+	errUnseenRecord = fmt.Errorf("%w (this copy paid nothing, as an earlier one may have, unseen: have the record's history read by a firm that may)", session.ErrStaysUnknown)
 	errRecordGone   = fmt.Errorf("%w (its record has been replaced or deleted since this call began, so this copy paid nothing, but an earlier one may have: read the record's history)", session.ErrStaysUnknown)
 )
 
@@ -117,8 +121,29 @@ func (p *payer) claimAtFirstOf(places [][]byte) {
 			p.join()
 		default:
 			p.began = r.Revision
-			p.payReachable()
+			p.lead()
 		}
+	})
+}
+
+// lead is for the first copy.
+func (p *payer) lead() {
+	union := p.Charter()
+	isUnreadable := func(o *Outcome) bool {
+		record := []byte(o.transfer.Record)
+		return union.May(p.Self, charter.Write, record) && !union.May(p.Self, charter.Read, record)
+	}
+	if union.Rules() < charter.SixthRules || !slices.ContainsFunc(p.allowed, isUnreadable) {
+		p.payReachable()
+		return
+	}
+	p.claim(alone, func(_ *session.TxnResult, err error) {
+		if err != nil && !errors.Is(err, session.ErrReused) {
+			p.refuse(err)
+			return
+		}
+		p.isAlone, p.hasJoined = err == nil, err != nil
+		p.payReachable()
 	})
 }
 
@@ -132,6 +157,30 @@ func (p *payer) join() {
 			p.refuse(err)
 		default:
 			p.hasJoined = true
+			p.payUnlessFirstIsAlone()
+		}
+	})
+}
+
+func (p *payer) payUnlessFirstIsAlone() {
+	if p.Charter().Rules() < charter.SixthRules {
+		p.payReachable()
+		return
+	}
+	p.claim(together, func(_ *session.TxnResult, err error) {
+		switch {
+		case errors.Is(err, session.ErrReused):
+			p.lookUp(p.allowed, func() {
+				for _, o := range p.allowed {
+					if o.found == nil {
+						o.Err = errUnseenRecord
+					}
+				}
+				p.sendNext()
+			})
+		case err != nil:
+			p.refuse(err)
+		default:
 			p.payReachable()
 		}
 	})
@@ -148,7 +197,7 @@ func (p *payer) pay(b batch) {
 			record := []byte(o.transfer.Record)
 			switch {
 			case !errors.Is(o.Err, session.ErrDenied):
-			case p.seesDelete(record) || !p.Charter().May(p.Self, charter.Write, record): // its transaction will find out
+			case p.maySeeDelete(record) || !p.Charter().May(p.Self, charter.Write, record): // its transaction will find out
 				o.Err = nil
 			default:
 				o.Err = errUnseenRecord
@@ -184,17 +233,17 @@ func (p *payer) once(txn session.Txn) session.Txn {
 		return session.Tentative(txn)
 	}
 	for i, absent := range txn.If {
-		if p.seesDelete(absent.Key) {
+		if !p.isAlone && p.Charter().May(p.Self, charter.Write, absent.Key) { // it could not put a deleted key without that right
 			txn.If[i] = session.AbsentSince(absent.Key, p.began)
 		}
 	}
 	return txn
 }
 
-// seesDelete reports whether a transaction may ask when a record was deleted. One that may only create has no need, as it cannot put a deleted key.
-func (p *payer) seesDelete(record []byte) bool {
+// maySeeDelete reports whether a transaction may ask when a record was deleted.
+func (p *payer) maySeeDelete(record []byte) bool {
 	union := p.Charter()
-	return union.Rules() >= charter.SixthRules && union.May(p.Self, charter.Read, record) && union.May(p.Self, charter.Write, record)
+	return union.Rules() >= charter.SixthRules && union.May(p.Self, charter.Read, record)
 }
 
 // mayBeReplaced reports whether a conflict is with a value that may have taken the place of another copy's record.
