@@ -344,6 +344,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Crashes (C)
 
+- [bug-consented-writes-are-counted-as-futile.md](bug-consented-writes-are-counted-as-futile.md): a sender with no right of its own was shut out, though others had consented to its writes.
 - [bug-a-client-with-no-rights-fills-the-disks.md](bug-a-client-with-no-rights-fills-the-disks.md): denied writes filled the ledger unless there was a quota.
 - [bug-no-limit-on-memory-by-default.md](bug-no-limit-on-memory-by-default.md): a server had no limit on memory unless it was given one.
 - [bug-full-disk-cannot-start.md](bug-full-disk-cannot-start.md): a server whose disk had nothing free could not start, and so could not free its garbage.

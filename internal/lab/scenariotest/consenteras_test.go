@@ -36,7 +36,11 @@ func TestAConsentThatARestoreHasMadeItsShardForgetIsNotUsedAgain(t *testing.T) {
 // withBobsConsent returns a transaction that puts a key.
 func (s *scene) withBobsConsent(key string) session.Txn {
 	s.Helper()
-	txn := session.Txn{Then: []session.Action{{Kind: reference.Put, Key: []byte(key), Value: []byte("agreed")}}}
+	return s.consentedByBob(session.Txn{Then: []session.Action{{Kind: reference.Put, Key: []byte(key), Value: []byte("agreed")}}})
+}
+
+func (s *scene) consentedByBob(txn session.Txn) session.Txn {
+	s.Helper()
 	s.Do(bob, func(c *session.Session) {
 		c.Consent(txn, session.ConsentTerms{}, 10*second, func(given session.Consent, err error) {
 			if err == nil {

@@ -54,6 +54,17 @@ func TestAClientThatMayWriteNothingDoesNotFillTheLedger(t *testing.T) {
 	})
 }
 
+func TestAClientThatMayWriteNothingSendsAllThatAnotherConsentsTo(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		s.amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Read: []string{charter.Everyone}, Write: []string{s.Charter().Called(bob)}}}})
+		s.Wait(2 * second)
+		large := []byte(strings.Repeat("v", reference.MaxValue))
+		for range 60 {
+			s.mustCommit(s.consentedByBob(session.Txn{Then: []session.Action{{Kind: reference.Put, Key: []byte("k"), Value: large}}}))
+		}
+	})
+}
+
 // H3364.
 func TestRivalComparesWithinTheQuotaAreNotShed(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {

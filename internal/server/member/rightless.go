@@ -36,18 +36,33 @@ func rightsOf(union *charter.Charter, client charter.ID) *rights {
 	return &rights{readsSome: hasSome(charter.Read), writesSome: hasSome(charter.Write) || hasSome(charter.Create) || hasSome(charter.Credit)}
 }
 
-// chargeFutile counts a call that its client's rights allow on no key, unless that client's share is used up.
+func (l *rightless) of(union *charter.Charter, client charter.ID) *rights {
+	if l.clients == nil || l.version != union.Version() {
+		*l = rightless{union.Version(), map[charter.ID]*rights{}}
+	}
+	if l.clients[client] == nil {
+		l.clients[client] = rightsOf(union, client)
+	}
+	return l.clients[client]
+}
+
+// borrowsRights reports whether a request is a step of its client's own transaction, with a genuine and unexpired consent of a client that may write.
+func (m *Member) borrowsRights(q *reference.Request) bool {
+	if q.Step == nil || q.Step.Txn == nil || q.Step.Txn.Client != q.Client {
+		return false
+	}
+	union := m.srv.Checker.Charter()
+	lends := func(c reference.Consent) bool {
+		return union.IsActiveClient(c.Client) && m.rightless.of(union, c.Client).writesSome && c.Expires >= m.srv.Latest()
+	}
+	return slices.ContainsFunc(q.Step.Txn.Consents, lends) && q.Step.Txn.CheckConsents(m.srv.Checker) == nil
+}
+
+// chargeFutile counts a call that neither its client's rights nor a consent allow on any key, unless that client's share is used up.
 func (m *Member) chargeFutile(q *frame.Call) (ok bool) {
-	union, client := m.srv.Checker.Charter(), q.Request.Client
-	if m.rightless.clients == nil || m.rightless.version != union.Version() {
-		m.rightless = rightless{union.Version(), map[charter.ID]*rights{}}
-	}
-	r := m.rightless.clients[client]
-	if r == nil {
-		r = rightsOf(union, client)
-		m.rightless.clients[client] = r
-	}
-	if writes := len(q.Value) > 0 || q.Request.Op == reference.Delete; r.writesSome || r.readsSome && !writes {
+	union := m.srv.Checker.Charter()
+	r := m.rightless.of(union, q.Request.Client)
+	if writes := len(q.Value) > 0 || q.Request.Op == reference.Delete; r.writesSome || r.readsSome && !writes || m.borrowsRights(&q.Request) {
 		return true
 	}
 	now, kept, bytes := m.srv.Now(), union.Limits().Retention, callBytes+len(q.Request.Key)+len(q.Value)
