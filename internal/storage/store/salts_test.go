@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage/store"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -53,6 +54,42 @@ func TestAFillTakesNoSaltOfAnExpiredValueOnItsSuppliersWord(t *testing.T) {
 	}
 	if disputed == 0 {
 		t.Error("no salt is disputed")
+	}
+}
+
+// The first refill hears a lie. The second has an honest supplier, and the first copy's word beside it.
+func TestOneLieAboutSaltsCostsNoLaterRefillAny(t *testing.T) {
+	knownbug.Open(t, "unknown-salts-spread-by-honest-refills", "has lost a salt")
+	u := newTruth()
+	for range 3 {
+		u.put(0, 5, 10)
+		u.add(45 * time.Minute)
+	}
+	honest, misled, later := u.newServer().follow(u.last()), u.newServer(), u.newServer()
+	for _, heir := range []*server{misled, later} {
+		heir.FillTo(honest.Final())
+		heir.fill(honest)
+		for want := heir.VersionsWant(); want != nil; want = heir.VersionsWant() {
+			reply, seconder := honest.Supply(want), misled
+			if heir == misled {
+				reply, seconder = spoilSalts(reply), honest
+			}
+			var second *store.SecondOpinion
+			if salts := heir.SaltsWant(); salts != nil {
+				second = heir.OpenSecondOpinion(seconder.Supply(salts))
+			}
+			if err := heir.VersionsTake(reply, second); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	for _, changes := range u.changes(u.last()) {
+		for _, change := range changes {
+			truth, _ := honest.Salt(change.Record.Link())
+			if salt, ok := later.Salt(change.Record.Link()); ok && salt != truth {
+				t.Fatal("the honest refill has lost a salt")
+			}
+		}
 	}
 }
 
