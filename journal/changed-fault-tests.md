@@ -154,3 +154,5 @@ To have today's two liars lie in every claim ended in a refused listing at seed 
 ## After that reading
 
 `TestAKeptDiskIsNotDatedByALaterStart` was marked, and checked a manifest's date. [The mend](bugs/bug-restarted-kept-disk-reuses-revisions.md) leaves that date late, and no longer depends on it. So the test now checks the successor's start, after the same stops and starts and with the time an hour ahead. It fails without the stored lead. Nobody else has checked it.
+
+**`TestAShardWithoutTheTimeServesGetsButGivesNoOldHeader`** lost only the councillors' direct replies. At seed 1 the servers then got the time through each other, and rightly gave a fresh header. It now loses those replies too. No second reader has checked that.

@@ -140,7 +140,15 @@ func TestDatedGetsGoOnAsTheCouncillorsDie(t *testing.T) {
 
 func TestAShardWithoutTheTimeServesGetsButGivesNoOldHeader(t *testing.T) {
 	play(t, sim.Setting{}, func(s *scene) {
-		s.dropTimeFor(s.Charter().Servers())
+		s.Tamper(func(_, to charter.ID, f frame.Frame) frame.Frame {
+			switch f.(type) {
+			case *frame.Time, *frame.SignedTime: // or a peer whose time has yet to lapse would pass it on
+				if to != bob {
+					return nil
+				}
+			}
+			return f
+		})
 		s.Wait(3 * second)
 		if _, err := s.try(bob, session.Dated(get("k")), second); err != nil {
 			s.Error(err)
