@@ -335,6 +335,7 @@ func (m *Member) Tick() {
 	m.noteRest()
 	m.standing.hasNews = true
 	for _, f := range m.fetchers() {
+		f.Shorten(mostUrgentWait * m.srv.Peers.Timeout())
 		f.Tick()
 	}
 	if why := m.copy.TakeDivergence(); why != nil && (m.copy.AwaitsLaterRoot() || !m.copy.Diverged()) {

@@ -101,6 +101,13 @@ func (f *Fetcher) release() {
 	f.then, f.kept, f.held, f.entries = nil, nil, 0, nil
 }
 
+// Shorten bounds the wait for an urgent answer that is under way. The time-out from which that was set may have been a passing one.
+func (f *Fetcher) Shorten(wait time.Duration) {
+	if f.source.Urgent {
+		f.source.Wait = min(f.source.Wait, wait)
+	}
+}
+
 // Tick gives up on an answer that is overdue.
 func (f *Fetcher) Tick() {
 	if f.pool.spare.entries != nil {

@@ -95,6 +95,19 @@ func TestOnlyTheAwaitedAnswerEndsAFetch(t *testing.T) {
 	}
 }
 
+func TestAnUrgentFetchEndsByTheTimeOutOfNow(t *testing.T) {
+	for _, isUrgent := range []bool{true, false} {
+		host := new(line)
+		f := fetch.New(host, fetch.NewPool(1<<20, 0), 0)
+		f.Records(fetch.Source{Server: 2, Urgent: isUrgent, Wait: time.Minute}, nil, func([]byte) {})
+		host.now += 5 * time.Second
+		f.Shorten(4 * time.Second)
+		if f.Tick(); f.IsBusy() == isUrgent {
+			t.Errorf("urgent and still under way are both %t", isUrgent)
+		}
+	}
+}
+
 func TestOnlyASyncedReceiptOfThisShardIsBelieved(t *testing.T) {
 	for _, tc := range []struct {
 		shard            charter.Shard
