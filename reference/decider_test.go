@@ -173,6 +173,17 @@ func TestARestoredShardBelievesNoCommitThatARecoveryMayHaveUndone(t *testing.T) 
 	b.expect(b.Ask(payment, 1, commit), "prepared")
 }
 
+// The decider's `recover` never begins its era.
+func TestARestoredShardBelievesALaterCommitBesideAVoidRecovery(t *testing.T) {
+	b := newestBank(t)
+	payment, votes := b.guardedPayment()
+	b.Ask(payment, 0, votes...)
+	b.Amend(chartertest.Amended(b.Charter, recovery(0, b.Now)))
+	b.restore(1, len(b.Shards[1].Outcomes))
+	b.expect(b.Ask(payment, 1), "prepared")
+	b.expect(b.Ask(payment, 1, b.Ask(payment, 0).Receipt()), "committed")
+}
+
 // Anyone brings any receipts, those of lost entries too, while shards are set back to any point.
 func TestNoRecoveriesMakeTwoLedgersDisagree(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {

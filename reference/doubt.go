@@ -35,8 +35,9 @@ func (m *Machine) countVote(t *turn, from charter.Shard, p *Result) {
 	i, v := slices.Index(t.shards, from), p.Vote
 	isLost, newest := v.MayBeLost(p.Era), m.terms.NewestRecovery(from)
 	mayBeUndone := v.State == Committed && newest != nil && newest.Era > p.Era
+	mayHaveResigned := t.State == Prepared && t.preparedIn != m.header.era && m.terms.Rules() >= charter.SixthRules // and lost that
 	switch {
-	case mayBeUndone && t.State == Prepared && t.preparedIn != m.header.era && m.terms.Rules() >= charter.SixthRules: // it may have resigned, and lost that
+	case mayBeUndone && mayHaveResigned && p.Clock < m.header.eraOpened: // a later word counts, as that shard's `recover` may have been void
 	case m.terms.Rules() < charter.FourthRules, t.State != Prepared, !isLost && !t.IsInDoubt():
 		t.Count(t.Txn, t.shards, from, v)
 	case isLost && p.Era > m.header.charter: // it could not yet tell what that shard has said in earlier eras

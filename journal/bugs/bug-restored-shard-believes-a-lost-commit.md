@@ -8,8 +8,10 @@
 
 **Cause.** A shard that has resigned believes no commit that a recovery may have undone. But a restore can lose the resignation too.
 
-**Fix.** Nor does a shard that prepared in an earlier era of its own. It waits for what the other shard says in its present era.
+**Fix.** Nor does a shard that prepared in an earlier era of its own. It waits for what the other shard has said since then.
+
+The first fix waited for a word of that shard's newest era. But a `recover` can be void, so that its era never begins, and the keys then stayed locked for good. `sim --seed 29 --payments --readers` showed that.
 
 **Cost.** None without two recoveries. The results of rules 5 cannot change, so there the payment can still be torn, as after any restore that loses writes.
 
-**Test.** `TestARestoredShardBelievesNoCommitThatARecoveryMayHaveUndone`.
+**Tests.** `TestARestoredShardBelievesNoCommitThatARecoveryMayHaveUndone` and `TestARestoredShardBelievesALaterCommitBesideAVoidRecovery`.
