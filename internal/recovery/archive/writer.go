@@ -231,6 +231,7 @@ func (w *Writer) append(b *batch) {
 			w.job.isVoid.Store(true)
 		}
 	}
+	now := w.cfg.Now() // not under the lock, which the server needs
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err != nil {
@@ -248,7 +249,7 @@ func (w *Writer) append(b *batch) {
 		w.status.Gaps, g.wasAway = w.status.Gaps+g.gaps, g.wasAway || !w.isHome(g.shard)
 	}
 	for _, m := range w.marks {
-		if g := w.tail.progress(m.shard, w.cfg.Now()); g.isBehind(m) {
+		if g := w.tail.progress(m.shard, now); g.isBehind(m) {
 			w.status.Behind++
 		} else if w.isHome(m.shard) && m.index > 0 {
 			g.wasAway = false
