@@ -156,3 +156,5 @@ To have today's two liars lie in every claim ended in a refused listing at seed 
 `TestAKeptDiskIsNotDatedByALaterStart` was marked, and checked a manifest's date. [The mend](bugs/bug-restarted-kept-disk-reuses-revisions.md) leaves that date late, and no longer depends on it. So the test now checks the successor's start, after the same stops and starts and with the time an hour ahead. It fails without the stored lead. Nobody else has checked it.
 
 **`TestAShardWithoutTheTimeServesGetsButGivesNoOldHeader`** lost only the councillors' direct replies. At seed 1 the servers then got the time through each other, and rightly gave a fresh header. It now loses those replies too. No second reader has checked that.
+
+**CI plays eight rogues' unions at once on 32 cores, and not 32.** With one core each, and gets that now wait for syncs, over half of their calls took over 250 ms, and several unions failed calls at their 10 s. No test's limit, load or seed has changed, but the machine is less crowded than it was. No second reader has checked that.
