@@ -2,7 +2,7 @@
 
 > **Current.** Open. It has no marked test, as it does not repeat at will.
 
-**Found by** `TestLongRogues/freeze-clock`, in one run of sixteen. That run shared its machine with builds and simulations.
+**Found by** `TestLongRogues/freeze-clock`, beside 31 other unions on one disk. It failed in both such runs, and in none of fifteen with few others. The cause below is that of the first.
 
 **How it showed.** Nine calls of 2,223 ran out of their 10 s. In the other runs the longest call took 4.4 to 5.1 s.
 
