@@ -256,6 +256,45 @@ func TestARefillStoresNoSaltThatARogueHasChanged(t *testing.T) {
 	}
 }
 
+// A rogue lies during one refill. Then each member in turn loses its disk.
+func TestALieAboutSaltsIsMendedOnceItEnds(t *testing.T) {
+	for name, meanwhile := range map[string]func(*scene){
+		"at once":         func(*scene) {},
+		"after a restart": func(s *scene) { s.Kill(c); s.Start(c); s.awaitWhole(c) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playFills(t, func(s *scene) {
+				s.amend(setTerm("history-window", "5s"))
+				s.overwrite("k", 20)
+				s.Wait(30 * second)
+				s.overwrite("k", 1)
+				newest, _ := s.storedCopy(a).Records().Lookup([]byte("k"))
+				history := func(id charter.ID) [][]byte { return s.storedCopy(id).SaltedHistory([]byte("k"), newest.Link(), 100) }
+				truths, isLying := history(a), true
+				s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
+					if supply, ok := f.(*frame.Supply); ok && from == b && isLying {
+						return withFalseSalts(*supply)
+					}
+					return f
+				})
+				s.refill(c)
+				meanwhile(s)
+				if s.Wait(5 * second); len(truths) < 20 || slices.EqualFunc(history(c), truths, bytes.Equal) {
+					s.Fatal("the lie has cost no salt")
+				}
+				isLying = false
+				s.Wait(20 * second)
+				s.refill(a, b, c)
+				for _, id := range []charter.ID{a, b, c} {
+					if !slices.EqualFunc(history(id), truths, bytes.Equal) {
+						s.Errorf("server %d has lost a salt", id)
+					}
+				}
+			})
+		})
+	}
+}
+
 // withFalseSalts changes the salt of each version in a store's reply.
 func withFalseSalts(s frame.Supply) *frame.Supply {
 	spoilt := bytes.Clone(s.Bytes)

@@ -48,7 +48,7 @@ func (f *filler) fetchVersions() {
 		if c.SaltsWant() == nil || c.OpenSecondOpinion(reply) == nil { // it has nothing to confirm
 			take(nil)
 		} else {
-			f.askSecondOpinion(f.seconders(from), take)
+			f.askSecondOpinion(f.seconders(from.Firm), take)
 		}
 	})
 }

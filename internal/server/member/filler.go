@@ -44,6 +44,7 @@ type filler struct {
 	hasVersions     bool
 	denied          denials
 	saltSilences    map[charter.ID]int // see salts.go
+	sweeping        sweeping           // likewise
 	waypoints       []reference.Point  // within the gap, and known by their hashes to lead to its end; the lowest last
 	nearest         *epoch.Final       // see orNearest
 	strides         strides
@@ -72,7 +73,7 @@ func (f *filler) begin() {
 	f.nearest, f.supplier, f.encores, f.gleaning, f.hearing = nil, 0, 0, gleaning{}, hearing{}
 	f.isWanted, f.isOverdue = f.isWanted && f.m.seat() >= 0, f.isOverdue && f.m.seat() >= 0
 	f.seatedAt.runWhile(f.m.seat() >= 0, f.m.srv.Now())
-	f.saltSilences = nil
+	f.saltSilences, f.sweeping = nil, sweeping{}
 	f.noteSeat(f.m.epoch)
 }
 
@@ -138,6 +139,7 @@ func (f *filler) tick() {
 		f.askForReceipt()
 	}
 	f.askForTestimonies(now)
+	f.sweepSalts()
 	switch {
 	case m.state == Outside && !m.IsHome() && !m.copy.IsEmpty() && !m.standing.consents && !f.isUnproven() && m.standing.areAllWhole() && !f.awaitsArchive():
 		m.copy.Delete()

@@ -57,6 +57,9 @@ func (c *Copy) writeFetched(f fetched) address {
 	c.lastSlot++
 	c.fetchedClock, c.tracing = max(c.fetchedClock, f.link.Revision), tracing{}
 	c.touch()
+	if _, isUnknown := f.row.unknownSalt(); isUnknown && f.value == nil {
+		c.saltSweep.include(f.link.Revision)
+	}
 	return c.writeVersion(name{f.link, f.key, c.lastSlot}, f.row, f.value, 0)
 }
 

@@ -10,7 +10,8 @@ import (
 // No hash covers the salt of a version once its value has expired, and a client believes a salt on which two firms agree.
 //
 // Attack: a rogue supplies false salts, and later agrees with the server that it has misled.
-// Defence: such versions are taken with a second firm's reply beside the first. Where the two differ, the copy stores zeros, which say that the salt is unknown.
+// Defence: such versions are taken with a second firm's reply beside the first. Where the two differ, the copy stores zeros, which say that the salt is unknown,
+// and asks again later (unknownsalts.go).
 // Limit: if no second firm gives a version, the first one's word is all that there is.
 
 // A SecondOpinion is another firm's reply to [Copy.SaltsWant], or says that none can be had.

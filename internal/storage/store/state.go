@@ -32,6 +32,7 @@ type Copy struct {
 	passedOver   reference.Horizon // see [Copy.PassOver]
 	storedExpiry *reference.Expiry // nil until it is needed
 	tracing      tracing
+	saltSweep    saltSweep
 
 	stale    staleHints
 	renewal  *renewalPass // nil unless one is under way
@@ -81,6 +82,7 @@ func (c *Copy) load(row []byte) {
 	if c.decode("the state", row, c.state.read) {
 		c.loadAppended()
 		c.ran, c.lastWrite = c.stored.Point, c.Head().Index
+		c.saltSweep.high = c.fetchedClock
 		c.loadFinal()
 		c.loadFill()
 		c.loadRenewal()
