@@ -162,7 +162,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-archive-history-misses-damaged-keys.md](bug-archive-history-misses-damaged-keys.md): damage to a list of keys, or a removed file, hid a version in silence.
 - [bug-verify-blames-a-rotated-key.md](bug-verify-blames-a-rotated-key.md): an honest archive was called short for what its server's next key had vouched for.
 - [bug-revert-denies-its-own-write.md](bug-revert-denies-its-own-write.md): a key that a program updated after its revert was reported as left alone.
-- [bug-unknown-salts-spread-by-honest-refills.md](bug-unknown-salts-spread-by-honest-refills.md): open: a salt that one lie has made unknown is lost by later refills too.
+- [bug-unknown-salts-spread-by-honest-refills.md](bug-unknown-salts-spread-by-honest-refills.md): a salt that one lie had made unknown was lost by later refills too.
 - [bug-fill-keeps-false-salts.md](bug-fill-keeps-false-salts.md): a rogue supplier could plant false salts, and confirm them if it stayed.
 - [bug-header-revision-misses-a-put.md](bug-header-revision-misses-a-put.md): a get's header can lie below an answered put of another shard.
 - [bug-one-key-watch-hides-a-restore.md](bug-one-key-watch-hides-a-restore.md): a watch of one key was not told that a restore had set the key back.
