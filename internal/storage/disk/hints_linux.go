@@ -19,3 +19,10 @@ func unreserve(f vfs.File, size int64) {
 		_ = unix.Ftruncate(int(fd), size) // at worst the space stays taken
 	}
 }
+
+// allocate gives a file a size without writing to it, and reports whether it now takes that much room. Some file systems only pretend.
+func allocate(f vfs.File, size int64) bool {
+	const statBlock = 512
+	fd, info := f.Fd(), unix.Stat_t{}
+	return fd != vfs.InvalidFd && unix.Fallocate(int(fd), 0, 0, size) == nil && unix.Fstat(int(fd), &info) == nil && info.Blocks*statBlock >= size
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +27,7 @@ type length struct {
 	file            vfs.File // nil until it is first written
 	written, synced address
 	syncedAt        time.Time
+	syncs           sync.WaitGroup // of the one that may be under way beside the log's
 }
 
 func encodeLength(s salt, end address) []byte {
@@ -33,7 +35,7 @@ func encodeLength(s salt, end address) []byte {
 	return binary.LittleEndian.AppendUint32(b, checksum(uint64(end), s[:]))
 }
 
-// noteLength is called when a file of the log has been synced.
+// noteLength is called when a file of the log has been synced. Only a file's first batch waits until its length is durable too.
 func (d *fileDisk) noteLength(number uint32) (err error) {
 	l, end := &d.length, startOf(number)+address(d.files.log.size)
 	if l.file == nil {
@@ -50,11 +52,20 @@ func (d *fileDisk) noteLength(number uint32) (err error) {
 		}
 		l.written = end
 	}
-	if end == l.synced || number == l.synced.file() && time.Since(l.syncedAt) < lengthSyncEvery {
+	isNewFile := number != l.synced.file()
+	if end == l.synced || !isNewFile && time.Since(l.syncedAt) < lengthSyncEvery {
 		return nil
 	}
-	l.synced, l.syncedAt = end, time.Now()
-	return l.file.SyncData()
+	l.syncs.Wait()
+	if l.synced, l.syncedAt = end, time.Now(); isNewFile {
+		return l.file.SyncData()
+	}
+	l.syncs.Go(func() {
+		if err := l.file.SyncData(); err != nil {
+			_ = d.fail(CannotWrite("the log", err))
+		}
+	})
+	return nil
 }
 
 // checkLength refuses a log whose newest file is shorter than it has been, unless the index has all of that file.
@@ -79,5 +90,6 @@ func (l *length) close() error {
 	if l.file == nil {
 		return nil
 	}
+	l.syncs.Wait()
 	return l.file.Close()
 }

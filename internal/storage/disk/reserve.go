@@ -49,9 +49,15 @@ func (d *fileDisk) growReserve() {
 		return
 	}
 	defer file.Close()
-	filling := make([]byte, step)
-	_, _ = rand.Read(filling) // it never fails. Zeros would take no room where files are compressed
-	if _, err := file.WriteAt(filling, d.reserved); err == nil {
+	if allocate(file, d.reserved+step) || fill(file, d.reserved, step) == nil {
 		d.reserved += step
 	}
+}
+
+// fill takes room by writing to it. Zeros would take none where files are compressed.
+func fill(file vfs.File, offset, size int64) error {
+	filling := make([]byte, size)
+	_, _ = rand.Read(filling) // it never fails
+	_, err := file.WriteAt(filling, offset)
+	return err
 }

@@ -35,3 +35,21 @@ func TestARestartGivesBackReservedSpace(t *testing.T) {
 		t.Errorf("a file of %d bytes still takes %d", second.Size, taken)
 	}
 }
+
+func TestTheReserveTakesItsRoom(t *testing.T) {
+	dir := t.TempDir()
+	d, err := disk.Open(dir, disk.Options{Reserve: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := d.Close(); err != nil {
+		t.Fatal(err)
+	}
+	var reserve syscall.Stat_t
+	if err := syscall.Stat(filepath.Join(dir, "reserve"), &reserve); err != nil {
+		t.Fatal(err)
+	}
+	if taken := reserve.Blocks * 512; reserve.Size == 0 || taken < reserve.Size {
+		t.Errorf("a reserve of %d bytes takes %d", reserve.Size, taken)
+	}
+}

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"iter"
-	"unsafe"
 
 	"quayside.example/ledgerwatch/internal/storage/disk"
 	"quayside.example/ledgerwatch/reference"
@@ -97,9 +96,7 @@ func (c *Copy) writeEntry(e *reference.Entry, note Note) bool {
 	s.row = row.append(s.row[:0])
 	c.set(rowEntry, e.Index, s.row)
 	c.bytes += uint64(e.Size())
-
-	const perEntry, perRequest = unsafe.Sizeof(*e) + unsafe.Sizeof(*row), unsafe.Sizeof(reference.Request{}) + unsafe.Sizeof(wire.Hash{})
-	s.entries.Put(c.cacheKey(e.Index), row, e.Size()+int(perEntry)+len(e.Requests)*int(perRequest), 2)
+	s.entries.put(&c.cached, row, c.ran.Index+1)
 	return true
 }
 
@@ -114,8 +111,8 @@ func (c *Copy) entryHead(index uint64) (hash wire.Hash, note Note, ok bool) {
 	if !c.hasEntry(index) {
 		return hash, note, false
 	}
-	if row := c.store.entries.Get(c.cacheKey(index)); row != nil {
-		return (*row).Point().Hash, (*row).note, true
+	if row := c.cached.at(index); row != nil {
+		return row.Point().Hash, row.note, true
 	}
 	r := wire.NewReader(c.get(rowEntry, index))
 	if hash, note = readEntryHead(r); r.Err() != nil {
@@ -129,8 +126,8 @@ func (c *Copy) entryRow(index uint64) *entryRow {
 	if !c.hasEntry(index) {
 		return nil
 	}
-	if row := c.store.entries.Get(c.cacheKey(index)); row != nil {
-		return *row
+	if row := c.cached.at(index); row != nil {
+		return row
 	}
 	return c.decodeEntry(c.get(rowEntry, index))
 }
@@ -260,7 +257,7 @@ func (c *Copy) moveAside(index uint64) {
 	key := c.asideKey(row.Point())
 	c.store.disk.Set(key, row.append(nil))
 	c.remove(rowEntry, index)
-	c.store.entries.Remove(c.cacheKey(index))
+	c.cached.dropBelow(index + 1)
 
 	g := garbage{index: index, keys: [][]byte{key}}
 	g.addContents(row)

@@ -292,9 +292,7 @@ func (c *Copy) storeSegment(s *segment) {
 	for _, place := range s.garbage.places {
 		c.store.nodes.Remove(c.cacheKey(place))
 	}
-	for index := c.stored.Index; index < s.root.Index; index++ {
-		c.store.entries.Remove(c.cacheKey(index))
-	}
+	c.cached.dropBelow(s.root.Index)
 	c.storeRoot(s.root)
 }
 

@@ -25,6 +25,7 @@ type Copy struct {
 	final     Final  // the newest
 	expected  Final  // the lowest that is kept at or above the last entry run, or any older one
 	lastWrite uint64 // no later entry has a write
+	cached    cachedEntries
 
 	running
 	fill         *fill             // nil unless one is under way

@@ -34,7 +34,7 @@ type Store struct {
 	lives   uint64  // the last that was given to a copy
 
 	nodes     *cache.Cache[*trie.Node]
-	entries   *cache.Cache[*entryRow]
+	entries   entryCache
 	values    *cache.Cache[cachedValue]
 	currents  *cache.Cache[Current]
 	sightings sightings
@@ -68,7 +68,7 @@ func newStore(d disk.Disk, c *charter.Checker, cacheBytes int) *Store {
 		disk: d, checker: c, byShard: map[charter.Shard]*Copy{},
 		nodes:    cache.New[*trie.Node](cacheBytes / 16 * 9),
 		currents: cache.New[Current](cacheBytes / 16),
-		entries:  cache.New[*entryRow](cacheBytes / 8),
+		entries:  entryCache{limit: cacheBytes / 8},
 		values:   cache.New[cachedValue](cacheBytes / 4),
 	}
 }
