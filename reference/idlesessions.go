@@ -77,12 +77,15 @@ func (m *Machine) queueVisit(v visit) {
 }
 
 // visitSession takes one step with the session that is due first.
+//
+// By age, only the items that it reads can make one due. So if none is, it need not look again until an item of their kinds changes,
+// or the next segment has to pay for them.
 func (m *Machine) visitSession() {
-	if m.terms.Rules() < charter.FourthRules || m.state.cost >= segmentCost {
+	if m.terms.Rules() < charter.FourthRules || m.state.cost >= segmentCost || m.state.hasNoVisitDue && m.goesByAge() {
 		return
 	}
 	q := m.visits()
-	if q.first == q.next {
+	if m.state.hasNoVisitDue = m.goesByAge(); q.first == q.next {
 		return
 	}
 	r := wire.NewReader(m.state.get(kindVisit.numbered(q.first)))
@@ -90,6 +93,7 @@ func (m *Machine) visitSession() {
 	if !m.isIdleBy(v.due, m.idleClock(q)) {
 		return
 	}
+	m.state.hasNoVisitDue = false
 	s := m.loadSession(session{key: v.session})
 	isIdle := s.next == v.next && m.isIdleBy(s.latest+Time(idleFor), m.header.clock) // or a fast clock would bar its client's other processes
 	if isIdle && !m.forgetSession(&s, &v) {
