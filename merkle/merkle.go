@@ -7,6 +7,7 @@ package merkle
 
 import (
 	"math/bits"
+	"slices"
 
 	"quayside.example/ledgerwatch/wire"
 )
@@ -78,8 +79,14 @@ type Tree struct {
 }
 
 // NewTree returns the tree over one or more leaves.
-func NewTree(leaves []wire.Hash) Tree {
-	return grow(append(make([]wire.Hash, 0, treeSize(len(leaves))), leaves...))
+func NewTree(leaves []wire.Hash) (t Tree) {
+	t.Rebuild(leaves)
+	return t
+}
+
+// Rebuild is [NewTree] in the memory of a tree that is no longer needed.
+func (t *Tree) Rebuild(leaves []wire.Hash) {
+	*t = grow(append(slices.Grow(t.hashes[:0], treeSize(len(leaves))), leaves...))
 }
 
 // Over returns the tree over the leaves of one or more bodies.

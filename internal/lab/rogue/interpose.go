@@ -141,7 +141,7 @@ func (o outbox) Say(to charter.ID, s epoch.Statement) {
 	}
 }
 
-func (o outbox) Answer(to transport.Peer, v *epoch.Vouches, a frame.Answer, load func() reference.Value) {
+func (o outbox) Answer(to transport.Peer, v *epoch.Vouches, a frame.Answer, load func(*reference.Record) reference.Value) {
 	r, given := o.r, answer{Answer: a, to: to, vouches: v}
 	if s := &r.seats[v[0].Shard]; v[0].By.Seal.Process == r.self { // otherwise it only passes the leader's answer back
 		s.receipt = v

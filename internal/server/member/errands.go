@@ -172,7 +172,7 @@ func (m *Member) takeErrand(c call) {
 }
 
 // answer sends a result to whoever has brought the request.
-func (m *Member) answer(to transport.Peer, q *reference.Request, v *epoch.Vouches, a frame.Answer, load func() reference.Value) {
+func (m *Member) answer(to transport.Peer, q *reference.Request, v *epoch.Vouches, a frame.Answer, load func(*reference.Record) reference.Value) {
 	if to.Member != q.Client || !m.srv.isErrand(q) {
 		m.srv.Out.Answer(to, v, a, load)
 		return

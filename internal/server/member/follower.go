@@ -188,7 +188,7 @@ func (f *follower) take(o *offer) {
 	if o.vouch.IsCheckpoint() {
 		f.checkpoints++
 	}
-	if !isFull || m.runNext() == nil {
+	if !isFull || !m.runNext() {
 		f.say(f.at(e.Index))
 	}
 }

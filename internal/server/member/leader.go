@@ -20,6 +20,7 @@ import (
 // A leader puts calls into entries, and turns three vouches for each into receipts. Its step, tick and end may be called on nil.
 type leader struct {
 	m         *Member
+	loadValue func(*reference.Record) reference.Value // the copy's
 	followers [2]*policy.Peer
 	queue     fairQueue
 	untimely  fairQueue     // the calls that wait for this server's latest
@@ -66,7 +67,7 @@ type pending struct {
 func (p *pending) has(seat int) bool { return p.vouches[seat].By.Seal != nil }
 
 func newLeader(m *Member) *leader {
-	l := &leader{m: m, lobby: newLobby(m), window: window.New(leaderWindow)}
+	l := &leader{m: m, loadValue: m.copy.Value, lobby: newLobby(m), window: window.New(leaderWindow)}
 	l.aging.m = m
 	for i := range l.followers {
 		l.followers[i] = m.srv.Peers.Watch(m.epoch.Seats[1+i].Server, m.srv.Now())
@@ -225,7 +226,7 @@ func (l *leader) append(e *reference.Entry, callers []transport.Peer, latest ref
 	}
 	m.copy.Append(e, store.Note{Said: m.srv.Batch()})
 	m.noteVouched(e)
-	o := m.runNext()
+	o := m.nextOutcome()
 	if o == nil { // the disk has failed, and the server is about to stop
 		return
 	}
@@ -294,6 +295,8 @@ func (l *leader) complete() {
 		}
 		l.answer(first)
 		l.pass(first)
+		l.m.srv.outcomes.give(first.outcome)
+		first.outcome = nil
 		if l.hasServed, l.m.servedAt = true, now; first.entry.Time != 0 {
 			l.lacksDate = first.entry.Time == timeless
 		}
@@ -302,12 +305,12 @@ func (l *leader) complete() {
 
 func (l *leader) answer(p *pending) {
 	for i, caller := range p.everyCaller {
-		result := &p.outcome.Results[i]
-		var load func() reference.Value
-		if result.ShowsValue() {
-			load = func() reference.Value { return result.Beside(l.m.copy.Value) }
+		a := frame.Answer{Encoded: slices.Clone(p.outcome.Encoded(i)), Path: p.outcome.Path(i), Result: p.outcome.Results[i]}
+		var load func(*reference.Record) reference.Value
+		if a.Result.ShowsValue() {
+			load = l.loadValue
 		}
-		l.m.answer(caller, &p.entry.Requests[i], &p.vouches, frame.Answer{Encoded: p.outcome.Encoded(i), Path: p.outcome.Path(i), Result: *result}, load)
+		l.m.answer(caller, &p.entry.Requests[i], &p.vouches, a, load)
 	}
 }
 

@@ -112,7 +112,7 @@ func Restore(srv *Server, s charter.Shard, c *store.Copy, saved []byte) (*Member
 	if m.begin(w.epoch); w.isLost && m.state == Stopped {
 		m.state = Lost
 	}
-	for m.state != Frozen && m.runNext() != nil { // the records were stored only up to a checkpoint
+	for m.state != Frozen && m.runNext() { // the records were stored only up to a checkpoint
 	}
 	if w.isDiscarded() {
 		m.salvageAndRefill(true)

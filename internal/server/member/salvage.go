@@ -95,7 +95,7 @@ func (m *Member) salvageTail(e *epoch.Epoch) {
 
 // salvageAndRefill empties the copy, once all that is not shown to be kept is in a file. With isWhole that is everything.
 func (m *Member) salvageAndRefill(isWhole bool) {
-	for m.state == Frozen && m.runNext() != nil { // so that the file shows what each request did
+	for m.state == Frozen && m.runNext() { // so that the file shows what each request did
 	}
 	kept := m.keptIn(m.epoch.Era)
 	if isWhole || !m.hasPartedAt(kept) {

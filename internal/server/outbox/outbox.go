@@ -50,7 +50,7 @@ type receiver struct {
 type answer struct {
 	frame.Answer
 	vouches *epoch.Vouches
-	load    func() reference.Value
+	load    func(*reference.Record) reference.Value
 }
 
 func (o *Outbox) to(peer transport.Peer) *receiver {
@@ -71,7 +71,7 @@ func (o *Outbox) to(peer transport.Peer) *receiver {
 }
 
 // Answer queues a result. Its value is loaded only when the receiver has room for it, so a few small requests cannot fill the server's memory.
-func (o *Outbox) Answer(to transport.Peer, v *epoch.Vouches, a frame.Answer, load func() reference.Value) {
+func (o *Outbox) Answer(to transport.Peer, v *epoch.Vouches, a frame.Answer, load func(*reference.Record) reference.Value) {
 	if r := o.to(to); len(r.answers) < mostAnswers && r.held+len(a.Value) <= mostHeld {
 		r.answers, r.held = append(r.answers, answer{a, v, load}), r.held+len(a.Value)
 	}
@@ -189,7 +189,7 @@ func (r *receiver) replies() *frame.Replies {
 	for bytes, first := 0, 0; n < cap(all) && bytes < frameBytes; n++ {
 		a := &r.answers[n]
 		if r.held -= len(a.Value); a.load != nil {
-			if a.Value = a.load(); a.Value == nil {
+			if a.Value = a.Result.Beside(a.load); a.Value == nil {
 				continue
 			}
 		}

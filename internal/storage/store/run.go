@@ -58,7 +58,10 @@ func (c *Copy) Ran() reference.Point { return c.ran }
 // Run runs the entry after [Copy.Ran]. It returns nil if that is not on the line, if its charter or rules are
 // unknown, or if the copy has diverged. While a fill is under way it runs nothing, unless the line has become
 // whole and final up to the fill's checkpoint. Then it gives up the fill, which is no longer needed.
-func (c *Copy) Run() *reference.Outcome {
+func (c *Copy) Run() *reference.Outcome { return c.RunInto(new(reference.Outcome)) }
+
+// RunInto is Run by [reference.Machine.RunInto].
+func (c *Copy) RunInto(spare *reference.Outcome) *reference.Outcome {
 	if c.diverged || c.needsFill() {
 		return nil
 	}
@@ -68,7 +71,7 @@ func (c *Copy) Run() *reference.Outcome {
 	}
 	c.abandonFill()
 	terms := c.machine.Charter()
-	o, err := c.machine.Run(row.Entry)
+	o, err := c.machine.RunInto(spare, row.Entry)
 	if c.succeeded(err) && c.contradicts(o) {
 		c.diverge(errOtherCheckpoint)
 	}
