@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
+	"quayside.example/ledgerwatch/internal/storage/triewalk"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 	"quayside.example/ledgerwatch/trie"
@@ -137,7 +138,7 @@ func TestAShardWithNothingLeftToExpireAsksForNoStep(t *testing.T) {
 	if pace := s.Machine.Pace(); pace != 0 || b.horizon(0).Versions < newest {
 		t.Errorf("the pace is still %v, at the horizon %+v", pace, b.horizon(0))
 	}
-	must(trie.Walk(s.Nodes(reference.Checkpoint{}), trie.Ref{Hash: s.Machine.Checkpoint().Root}, wire.Hash{}, func(item *trie.Item) bool {
+	must(triewalk.From(s.Nodes(reference.Checkpoint{}), trie.Ref{Hash: s.Machine.Checkpoint().Root}, wire.Hash{}, func(item *trie.Item) bool {
 		if kind := item.Key[0] >> 4; kind >= 2 && kind <= 10 {
 			t.Errorf("an item of kind %d is left over", kind)
 		}

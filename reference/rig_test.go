@@ -6,6 +6,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/storage/triewalk"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 	"quayside.example/ledgerwatch/trie"
@@ -74,6 +75,6 @@ func (r *rig) amend(changes ...charter.Change) {
 func (r *rig) items() (n int) {
 	r.now += 11 * second
 	root := trie.Ref{Hash: r.run().Checkpoint.Root}
-	must(trie.Walk(r.state.(trie.Source), root, wire.Hash{}, func(*trie.Item) bool { n++; return true }))
+	must(triewalk.From(r.state.(trie.Source), root, wire.Hash{}, func(*trie.Item) bool { n++; return true }))
 	return n
 }

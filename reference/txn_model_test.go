@@ -16,6 +16,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/evidence/evidencetest"
 	"quayside.example/ledgerwatch/internal/proving"
+	"quayside.example/ledgerwatch/internal/storage/triewalk"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 	"quayside.example/ledgerwatch/trie"
@@ -164,7 +165,7 @@ func (g *tangle) end() {
 	g.Wait(time.Minute) // for a checkpoint after the step that lets the last ones go
 	g.checkSettled(nil)
 	for _, s := range g.Shards {
-		must(trie.Walk(s.Nodes(reference.Checkpoint{}), trie.Ref{Hash: s.Machine.Checkpoint().Root}, wire.Hash{}, func(item *trie.Item) bool {
+		must(triewalk.From(s.Nodes(reference.Checkpoint{}), trie.Ref{Hash: s.Machine.Checkpoint().Root}, wire.Hash{}, func(item *trie.Item) bool {
 			if kind := item.Key[0] >> 4; kind >= 6 && kind <= 10 || kind == 1 && must(reference.ParseKeyState(item.Value)).Mode != reference.Free {
 				g.Fatalf("an item of kind %d is left over", kind)
 			}

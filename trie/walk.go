@@ -1,8 +1,6 @@
 package trie
 
 import (
-	"bytes"
-
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -66,38 +64,4 @@ func LookupItem(src Source, root Ref, key wire.Hash) (Found, *Item, error) {
 		}
 	}
 	return found, nil, nil
-}
-
-// Walk visits the items at or after a key, in order, until each returns false. It loads only the
-// nodes on the way to those, parents first, and reports whether it came to the end.
-func Walk(src Source, root Ref, from wire.Hash, each func(*Item) bool) (ended bool, err error) {
-	return walk(src, root, Path{}, &from, each)
-}
-
-func walk(src Source, ref Ref, at Path, from *wire.Hash, each func(*Item) bool) (ended bool, err error) {
-	if ref.IsEmpty() {
-		return true, nil
-	}
-	n, err := load(src, ref, at)
-	if err != nil {
-		return false, err
-	}
-	for i := range n.Items {
-		if c := &n.Items[i]; bytes.Compare(c.Key[:], from[:]) >= 0 && !each(c) {
-			return false, nil
-		}
-	}
-	if n.Children == nil {
-		return true, nil
-	}
-	first := 0
-	if at.Holds(from) {
-		first = Nibble(from, at.Depth)
-	}
-	for i := first; i < Fanout; i++ {
-		if ended, err = walk(src, n.Children[i], at.Child(i), from, each); !ended {
-			return false, err
-		}
-	}
-	return true, nil
 }

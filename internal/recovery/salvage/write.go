@@ -10,6 +10,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/storage/store"
+	"quayside.example/ledgerwatch/internal/storage/triewalk"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/trie"
@@ -128,7 +129,7 @@ func (w *writer) checkpoint() error {
 		return fmt.Errorf("the checkpoint at entry %d cannot be read", at.Index)
 	}
 	var malformed error
-	_, err := trie.Walk(nodes, trie.Ref{Hash: at.Root}, wire.Hash{}, func(item *trie.Item) bool {
+	_, err := triewalk.From(nodes, trie.Ref{Hash: at.Root}, wire.Hash{}, func(item *trie.Item) bool {
 		if reference.IsRecordKey(item.Key) {
 			var state reference.KeyState
 			state, malformed = reference.ParseKeyState(item.Value)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"quayside.example/ledgerwatch/internal/storage/triewalk"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/trie"
 )
@@ -125,7 +126,7 @@ func (m *comparison) compareLeaf(changes []trie.Item, src trie.Source, draft tri
 	if s.isNew {
 		draft = trie.Ref{}
 	}
-	_, err = trie.Walk(src, draft, s.path.Prefix, func(item *trie.Item) bool {
+	_, err = triewalk.From(src, draft, s.path.Prefix, func(item *trie.Item) bool {
 		if !s.path.Holds(&item.Key) {
 			return false
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/internal/storage/triewalk"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
@@ -100,7 +101,7 @@ func (c *Copy) Image(at reference.Checkpoint, since uint64, begin func(reference
 	}
 	begin(t.Point)
 	var failed error
-	ended, err := trie.Walk(source{c}, t.ref, wire.Hash{}, func(item *trie.Item) bool {
+	ended, err := triewalk.From(source{c}, t.ref, wire.Hash{}, func(item *trie.Item) bool {
 		var p Piece
 		p, failed = c.pieceOf(item, since)
 		return failed == nil && each(p)

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 
+	"quayside.example/ledgerwatch/internal/storage/triewalk"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
@@ -10,7 +11,7 @@ import (
 
 // CheckIndex checks the invariant of index.go for every stored record. It is given all versions that there are, true or invented.
 func (c *Copy) CheckIndex(versionOf func(reference.Link) []byte) (breach error) {
-	_, err := trie.Walk(source{c}, c.stored.ref, wire.Hash{}, func(item *trie.Item) bool {
+	_, err := triewalk.From(source{c}, c.stored.ref, wire.Hash{}, func(item *trie.Item) bool {
 		record, _ := reference.ParseRecord(item.Value)
 		v, err := record.Link().Open(versionOf(record.Link()))
 		if err != nil || reference.RecordKey(v.Write.Key) != item.Key {

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"quayside.example/ledgerwatch/internal/storage/triewalk"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
@@ -77,7 +78,7 @@ func (c *Copy) trace(spend func(cost int) (isSpent bool)) {
 		if t.pass == nil {
 			t.pass = &pass{depth: t.wanted}
 		}
-		_, err := trie.Walk(source{c}, c.stored.ref, t.pass.record, func(item *trie.Item) bool {
+		_, err := triewalk.From(source{c}, c.stored.ref, t.pass.record, func(item *trie.Item) bool {
 			isSpent = !c.traceItem(item, spend)
 			return !isSpent
 		})

@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/storage/disk"
 	"quayside.example/ledgerwatch/internal/storage/store"
+	"quayside.example/ledgerwatch/internal/storage/triewalk"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/reference/referencetest"
 	"quayside.example/ledgerwatch/trie"
@@ -222,7 +223,7 @@ func (s *server) checkCheckpoint(t failer, at reference.Checkpoint) int {
 	if src.Source == nil {
 		t.Fatalf("the checkpoint at %d is not kept", at.Index)
 	}
-	must(trie.Walk(&src, trie.Ref{Hash: at.Root}, [32]byte{}, func(item *trie.Item) bool {
+	must(triewalk.From(&src, trie.Ref{Hash: at.Root}, [32]byte{}, func(item *trie.Item) bool {
 		if reference.IsRecordKey(item.Key) {
 			s.checkValue(t, must(reference.ParseRecord(item.Value)))
 		}
