@@ -23,9 +23,10 @@ import (
 //
 // While the shard lacks its records, a filler that gets no further also gleans (glean.go).
 type filler struct {
-	m        *Member
-	fetch    *fetch.Fetcher
-	portions portions
+	m           *Member
+	hasVersions bool // beside m, since most steps need only these two
+	fetch       *fetch.Fetcher
+	portions    portions
 
 	receipts   *fetch.Fetcher // for those that the leader has not passed on
 	askedAt    time.Duration
@@ -41,7 +42,6 @@ type filler struct {
 	isStuck         bool // it is unproven, and nobody supplies a ledger that leads on from its records
 	isOverdue       bool // it has stood in for longer than the absence, and has room for them; the shard can do without
 	seatedAt        timer
-	hasVersions     bool
 	denied          denials
 	saltSilences    map[charter.ID]int // see salts.go
 	sweeping        sweeping           // likewise

@@ -309,6 +309,7 @@ func (l *leader) answer(p *pending) {
 		var load func(*reference.Record) reference.Value
 		if a.Result.ShowsValue() {
 			load = l.loadValue
+			l.m.copy.PrefetchValue(&a.Result.Record)
 		}
 		l.m.answer(caller, &p.entry.Requests[i], &p.vouches, a, load)
 	}

@@ -65,6 +65,7 @@ type Member struct {
 	restedAt  time.Duration // see [Member.workedAt]
 	clocks    clocks
 	isPutOff  bool
+	hasKept   bool // unless it is set, the filler's fetcher has no answer waiting, and a step need not look
 
 	leader    *leader
 	follower  *follower
@@ -300,7 +301,7 @@ func (m *Member) Step() {
 		return
 	}
 	// Entries that were fetched faster than they are run would load their sources for nothing, and fall out of the caches.
-	if m.filler.fetch.HasKept() && m.catchUp() {
+	if m.hasKept = m.hasKept && m.filler.fetch.HasKept(); m.hasKept && m.catchUp() {
 		m.workOffArrears(m.takeKept)
 	}
 	m.filler.step()

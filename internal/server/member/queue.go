@@ -63,7 +63,7 @@ func (f *fairQueue) noteWaits(srv *Server) {
 }
 
 func (f *fairQueue) firmsWaiting() (n int) {
-	for i := range f.firms {
+	for i := 0; f.count > 0 && i < len(f.firms); i++ {
 		n += min(len(f.firms[i].calls), 1)
 	}
 	return n

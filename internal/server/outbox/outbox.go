@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage/prefetch"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -192,6 +193,7 @@ func (r *receiver) replies() *frame.Replies {
 			if a.Value = a.Result.Beside(a.load); a.Value == nil {
 				continue
 			}
+			prefetch.Start(a.Value)
 		}
 		if len(f.Replies) == 0 || f.Replies[len(f.Replies)-1].Vouches != a.vouches {
 			f.Replies, first, bytes = append(f.Replies, frame.Reply{Vouches: a.vouches}), len(all), bytes+frame.VouchesSize

@@ -3,6 +3,8 @@ package cache
 
 import (
 	"math/bits"
+
+	"quayside.example/ledgerwatch/internal/storage/prefetch"
 )
 
 // A Cache holds at most limit bytes, and evicts by the clock algorithm: a hit
@@ -71,6 +73,13 @@ func (c *Cache[V]) Get(key Key) *V {
 	}
 	t.entries[i].lives = t.entries[i].worth
 	return &t.entries[i].value
+}
+
+// Prefetch has the processor fetch where a key would be.
+func (c *Cache[V]) Prefetch(key Key) {
+	if t := c.table(key); len(t.entries) > 0 {
+		prefetch.Of(&t.entries[t.home(key)])
+	}
 }
 
 // Put adds a value of so many bytes, which survives worth passes of the hand after each hit.

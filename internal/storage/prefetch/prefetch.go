@@ -12,3 +12,26 @@ func Of[T any](p *T) {
 		lines(unsafe.Pointer(p), unsafe.Sizeof(*p))
 	}
 }
+
+// mostBytes bounds what is fetched of a slice. The processor goes on by itself with one that is read in order.
+const mostBytes = 2 << 10
+
+// Start is [Of] for the first elements of a slice.
+func Start[T any](s []T) {
+	if len(s) > 0 {
+		lines(unsafe.Pointer(&s[0]), min(uintptr(len(s))*unsafe.Sizeof(s[0]), mostBytes))
+	}
+}
+
+// First is [Of] for the first element of a slice, if it has one.
+func First[T any](s []T) {
+	if len(s) > 0 {
+		Of(&s[0])
+	}
+}
+
+// Next is [Of] for the element that an append would write, if there is room for it.
+func Next[T any](s []T) { First(s[len(s):cap(s)]) }
+
+// Last is [Of] for the last element of a slice, if it has one.
+func Last[T any](s []T) { First(s[max(len(s)-1, 0):]) }

@@ -1,9 +1,23 @@
 package store
 
-import "quayside.example/ledgerwatch/internal/storage/prefetch"
+import (
+	"quayside.example/ledgerwatch/internal/storage/prefetch"
+	"quayside.example/ledgerwatch/reference"
+)
 
-// Prefetch begins to fetch into the processor's cache what a call needs beyond the Copy itself.
-func (c *Copy) Prefetch() {
+// PrefetchHead begins to fetch into the processor's cache what [Copy.Head] needs beyond the Copy itself.
+func (c *Copy) PrefetchHead() { prefetch.Last(c.line) }
+
+// PrefetchRun does the same for appending and running an entry.
+func (c *Copy) PrefetchRun() {
 	prefetch.Of(c.machine)
-	prefetch.Of(c.top())
+	prefetch.First(c.settlings)
+	prefetch.Last(c.settlings)
+	prefetch.First(c.recent)
+	prefetch.Next(c.recent)
+	prefetch.First(c.pastEdits.list)
+	prefetch.Next(c.cached.rows)
 }
+
+// PrefetchValue does the same for [Copy.Value].
+func (c *Copy) PrefetchValue(r *reference.Record) { c.store.values.Prefetch(c.valueKey(r)) }
