@@ -50,7 +50,7 @@ func (c *conn) mostBeats() int {
 func (c *conn) endOnSilence() {
 	missed, heardAt := 0, c.heardAt.Load()
 	c.eachBeat(func() {
-		isUnread := hasUnread(c.socket.raw)
+		isUnread := hasUnread(c.socket.tcp)
 		if last := c.heardAt.Load(); isUnread || last != heardAt {
 			missed, heardAt = 0, last
 		} else if missed++; missed == mostBeatsMissed {

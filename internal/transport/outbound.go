@@ -144,10 +144,10 @@ func (l *link) attempt() (lasted time.Duration, why error) {
 	if err != nil {
 		return failed(err)
 	}
-	defer raw.Close()
-	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	c := &conn{t: t, peer: Peer{Member: l.to.ID}, lane: l.lane, account: &t.accountsOf(l.to).receiving, ctx: ctx, end: end}
-	c.socket = newSocket(raw, t.timing.stall)
+	s := newSocket(raw, t.timing.stall)
+	defer s.Close()
+	context.AfterFunc(ctx, func() { _ = s.Close() })
+	c := &conn{t: t, peer: Peer{Member: l.to.ID}, lane: l.lane, account: &t.accountsOf(l.to).receiving, socket: s, ctx: ctx, end: end}
 	c.tls = tls.Client(c.socket, t.tlsConfig([]string{t.protocols()[l.lane]}, l.to))
 	c.sendOnly = listens(t.self)
 	handshaking, cancel := context.WithTimeout(ctx, t.timing.handshake)

@@ -27,7 +27,7 @@ var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 // and moves many records with each.
 type socket struct {
 	net.Conn
-	raw   syscall.RawConn // nil if there is none
+	tcp   *tuning.Socket // the same connection
 	stall time.Duration
 
 	// Owned by whoever reads.
@@ -46,15 +46,13 @@ type socket struct {
 	pending int
 }
 
+// newSocket takes over a TCP connection, which must then be closed through the socket.
 func newSocket(c net.Conn, stall time.Duration) *socket {
 	// Go has already set TCP_NODELAY, and keep-alives that end idle connections
 	// to dead peers.
-	s := &socket{Conn: tuning.Conn(c), stall: stall}
-	if tcp, ok := c.(*net.TCPConn); ok {
-		s.raw, _ = tcp.SyscallConn() // it fails only for a nil connection
-	}
-	boundUnacknowledged(s.raw, stall)
-	return s
+	tcp := tuning.NewSocket(c.(*net.TCPConn))
+	boundUnacknowledged(tcp, stall)
+	return &socket{Conn: tcp, tcp: tcp, stall: stall}
 }
 
 func (s *socket) Read(p []byte) (n int, err error) {
@@ -103,7 +101,7 @@ func (s *socket) receive(p []byte) (int, error) {
 	case s.drained: // asking again would nearly always be in vain
 		return 0, errNothing
 	}
-	n, err := tuning.ReadNow(s.raw, p)
+	n, err := s.tcp.ReadNow(p)
 	if s.drained = n < len(p); errors.Is(err, syscall.EAGAIN) {
 		return 0, errNothing
 	}
@@ -136,7 +134,7 @@ func (s *socket) tryCork() bool {
 func (s *socket) tryUncork() (done bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sent := tuning.WriteNow(s.raw, s.out[:s.pending])
+	sent := s.tcp.WriteNow(s.out[:s.pending])
 	if s.pending = copy(s.out[:], s.out[sent:s.pending]); s.pending == 0 {
 		buffers.Put(s.out)
 		s.out = nil

@@ -3,12 +3,13 @@
 package transport
 
 import (
-	"syscall"
 	"time"
+
+	"quayside.example/ledgerwatch/internal/tuning"
 )
 
 // boundUnacknowledged leaves a black hole to be found when the send buffer fills.
-func boundUnacknowledged(syscall.RawConn, time.Duration) {}
+func boundUnacknowledged(*tuning.Socket, time.Duration) {}
 
 // hasUnread cannot tell, so a member that reads nothing for several beats dials again.
-func hasUnread(syscall.RawConn) bool { return false }
+func hasUnread(*tuning.Socket) bool { return false }

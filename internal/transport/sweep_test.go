@@ -4,6 +4,7 @@ package transport
 
 import (
 	"bytes"
+	"crypto/tls"
 	"encoding/binary"
 	"math/rand/v2"
 	"sync/atomic"
@@ -120,3 +121,45 @@ func TestFramesBehindOneThatIsNotTakenWaitForNoFurtherSweep(t *testing.T) {
 }
 
 func everyPeer(Peer) bool { return true }
+
+// lentTo returns a connection to a server that its sweeps read.
+func lentTo(t *testing.T, server, client *node) (conn *tls.Conn, sweep func() (heard int)) {
+	t.Cleanup(server.sweepers[0].End)
+	conn, taken := client.dial(t, server), 0
+	sweep = func() (heard int) {
+		hears := func(Peer) bool { heard++; return true }
+		server.sweepers[0].Sweep(hears, func(Peer, []byte) bool { taken++; return true }, func() {})
+		return heard
+	}
+	eventually(t, "a frame to be swept", func() bool {
+		before := taken
+		must(conn.Write([]byte{0}))
+		eventually(t, "the frame", func() bool { sweep(); return taken > before || len(server.got) > 0 })
+		for len(server.got) > 0 {
+			<-server.got
+		}
+		return taken > 0
+	})
+	return conn, sweep
+}
+
+func TestSweepsPassOverIdleConnectionsAndKeepThem(t *testing.T) {
+	u := newUnion(t)
+	server := u.start(s1)
+	conn, sweep := lentTo(t, server, u.start(c1))
+	for range 1000 {
+		if sweep() != 0 {
+			t.Fatal("a sweep looked at a connection on which nothing had come")
+		}
+	}
+	must(conn.Write([]byte{0}))
+	eventually(t, "a sweep to find the next frame", func() bool { return sweep() == 1 })
+}
+
+func TestASweepGivesBackAnIdleConnectionThatThisEndCloses(t *testing.T) {
+	u := newUnion(t)
+	server := u.start(s1)
+	_, sweep := lentTo(t, server, u.start(c1))
+	server.inbound.caller(c1).endStanding()
+	eventually(t, "its end", func() bool { sweep(); return len(server.closed) > 0 })
+}

@@ -3,6 +3,6 @@
 //
 // [ForGateway] and [ForServer] choose how many processors to run on, [SpareTheCollector] how often to collect, and a [LoadMeter] says how much
 // batching it needs. An [Alarm] begins each batch on time. The rest keeps threads from being woken in vain: sockets that are read
-// and written without the scheduler ([Conn], [ReadNow], [WriteNow]) or only once in a batch interval
-// ([WakeAt]), and a log that is synced without it ([Holding]). Only Linux has those; elsewhere they fall back on Go's ordinary ways.
+// and written without the scheduler ([Conn], [Socket]) or only once in a batch interval
+// ([SocketSet]), and a log that is synced without it ([Holding]). Only Linux has those; elsewhere they fall back on Go's ordinary ways.
 package tuning

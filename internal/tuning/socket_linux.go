@@ -2,16 +2,65 @@ package tuning
 
 import (
 	"io"
+	"net"
+	"os"
+	"sync"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// ReadNow reads into b, which is not empty, what has come to a socket. If nothing has,
-// the error is syscall.EAGAIN.
-func ReadNow(raw syscall.RawConn, b []byte) (int, error) {
-	t := transfer{trap: syscall.SYS_READ, bytes: b}
-	switch closed := t.once(raw); {
-	case closed != nil:
-		return 0, closed
+// A Socket is a TCP connection that is read and written without telling the runtime, for the reason that [Conn] gives.
+// While it is in a [SocketSet], bytes that come wake no thread.
+//
+// Go's poller wakes one for each descriptor that it watches, and forgets a descriptor only when that is closed. So the socket
+// moves to a copy of its descriptor, and gives that to the poller only when a Read or a Write has to wait.
+//
+// One Read and one Write may be under way at a time. The only deadline is that of writes.
+type Socket struct {
+	net.Conn // for its addresses
+
+	in, out transfer
+	writeBy time.Time
+
+	mu      sync.RWMutex // read-locked for a system call that does not wait
+	fd      int          // -1 once it is closed
+	polled  polledFile   // owns fd while the poller watches that, and is nil otherwise
+	raw     syscall.RawConn
+	waiters int // in the poller
+	set     *SocketSet
+	key     int32 // in that set
+}
+
+// NewSocket takes over a connection, which must then be closed through the socket.
+func NewSocket(c *net.TCPConn) *Socket {
+	s := &Socket{Conn: c, fd: -1, polled: c, in: transfer{trap: syscall.SYS_READ}, out: transfer{trap: syscall.SYS_WRITE}}
+	s.in.try, s.out.try = s.in.attempt, s.out.attempt
+	s.raw, _ = c.SyscallConn()                             // it fails only for a nil connection
+	_ = s.raw.Control(func(fd uintptr) { s.fd = int(fd) }) // and this for a closed one
+	return s
+}
+
+// Control calls f with the descriptor, unless the socket is closed. f must not wait.
+func (s *Socket) Control(f func(fd int)) (isOpen bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.fd >= 0 {
+		f(s.fd)
+	}
+	return s.fd >= 0
+}
+
+// ReadNow reads into b, which is not empty, what has come. If nothing has, the error is syscall.EAGAIN.
+func (s *Socket) ReadNow(b []byte) (int, error) {
+	s.mu.Lock()
+	s.leavePoller() // which a Write may have brought it back to
+	s.mu.Unlock()
+	t := transfer{trap: unix.SYS_RECVFROM, bytes: b}
+	switch isOpen := s.Control(func(fd int) { t.attempt(uintptr(fd)) }); {
+	case !isOpen:
+		return 0, net.ErrClosed
 	case t.errno != 0:
 		return 0, t.errno
 	case t.n == 0:
@@ -20,29 +69,134 @@ func ReadNow(raw syscall.RawConn, b []byte) (int, error) {
 	return int(t.n), nil
 }
 
-// WriteNow writes as much of b as a socket takes at once. It leaves errors for a write
-// that waits to find.
-func WriteNow(raw syscall.RawConn, b []byte) (sent int) {
-	t := transfer{trap: syscall.SYS_WRITE, bytes: b}
-	if raw == nil || len(b) == 0 || t.once(raw) != nil || t.errno != 0 {
+// WriteNow writes as much of b as the socket takes at once. It leaves errors for a Write to find.
+func (s *Socket) WriteNow(b []byte) (sent int) {
+	t := transfer{trap: unix.SYS_SENDTO, bytes: b}
+	if len(b) == 0 || !s.Control(func(fd int) { t.attempt(uintptr(fd)) }) || t.errno != 0 {
 		return 0
 	}
 	return int(t.n)
 }
 
-// once makes one attempt. Unlike Read and Write, Control pays no heed to the deadline
-// of an earlier call.
-func (t *transfer) once(raw syscall.RawConn) (closed error) {
-	return raw.Control(func(fd uintptr) { t.attempt(fd) })
+func (s *Socket) Read(b []byte) (int, error) {
+	if len(b) == 0 {
+		return 0, nil
+	}
+	raw, _, err := s.beginWait()
+	if err != nil {
+		return 0, err
+	}
+	defer s.endWait()
+	return s.in.move("read", b, raw.Read)
 }
 
-// WakeAt has the kernel wake no reader until so many bytes have come, and reports
-// whether it will. ReadNow still gets whatever there is.
-func WakeAt(raw syscall.RawConn, bytes int) (ok bool) {
-	if raw != nil {
-		_ = raw.Control(func(fd uintptr) {
-			ok = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes) == nil
-		})
+func (s *Socket) Write(b []byte) (sent int, err error) {
+	if sent = s.WriteNow(b); sent == len(b) {
+		return sent, nil
 	}
-	return ok
+	raw, polled, err := s.beginWait()
+	if err != nil {
+		return sent, err
+	}
+	defer s.endWait()
+	err = polled.SetWriteDeadline(s.writeBy)
+	for n := 0; sent < len(b) && err == nil; sent += n {
+		n, err = s.out.move("write", b[sent:], raw.Write)
+	}
+	return sent, err
+}
+
+// SetWriteDeadline bounds the waits of later calls of Write.
+func (s *Socket) SetWriteDeadline(t time.Time) error {
+	s.writeBy = t
+	return nil
+}
+
+// beginWait has the poller watch the socket, at least until endWait.
+func (s *Socket) beginWait() (syscall.RawConn, polledFile, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.fd < 0 {
+		return nil, nil, net.ErrClosed
+	}
+	if s.polled == nil {
+		file := os.NewFile(uintptr(s.fd), "socket")
+		s.polled = file
+		s.raw, _ = file.SyscallConn() // it fails only for a nil file
+	}
+	s.waiters++
+	return s.raw, s.polled, nil
+}
+
+func (s *Socket) endWait() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.waiters--
+}
+
+// leavePoller needs the lock. If it cannot be done, the socket works all the same, and threads are woken in vain.
+func (s *Socket) leavePoller() {
+	if s.polled == nil || s.waiters > 0 {
+		return
+	}
+	fd, err := unix.FcntlInt(uintptr(s.fd), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	if s.set != nil {
+		if !s.set.add(fd, s.key) {
+			_ = unix.Close(fd) // it is only a copy
+			return
+		}
+		s.set.remove(s.fd)
+	}
+	_ = s.polled.Close() // the copy keeps the connection open
+	s.fd, s.polled, s.raw = fd, nil, nil
+}
+
+// Join puts the socket in a set under some key, and reports whether it could. It must be in no other.
+func (s *Socket) Join(set *SocketSet, key int32) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.leavePoller(); s.fd < 0 || !set.add(s.fd, key) {
+		return false
+	}
+	s.set, s.key = set, key
+	return true
+}
+
+// Leave takes the socket out of its set, if it is in one.
+func (s *Socket) Leave() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.leaveSet()
+}
+
+func (s *Socket) leaveSet() {
+	if s.set != nil {
+		s.set.remove(s.fd)
+		s.set = nil
+	}
+}
+
+// Close ends any Read or Write that waits.
+func (s *Socket) Close() error {
+	s.mu.Lock()
+	s.leaveSet()
+	fd, polled := s.fd, s.polled
+	s.fd, s.polled = -1, nil
+	s.mu.Unlock()
+	switch {
+	case polled != nil:
+		return polled.Close()
+	case fd >= 0:
+		return os.NewSyscallError("close", unix.Close(fd))
+	}
+	return net.ErrClosed
+}
+
+// A polledFile is a descriptor that Go's poller watches.
+type polledFile interface {
+	io.Closer
+	SetWriteDeadline(time.Time) error
 }
