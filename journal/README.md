@@ -177,6 +177,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [attacks-on-the-servers-speed-work.md](attacks-on-the-servers-speed-work.md): pacing stalled no write, and a starved union stays down with or without the new ticks.
 - [what-rules-4-cost.md](what-rules-4-cost.md): a light load, before and after the fixes since 13fd760d.
 - [comparisons.md](comparisons.md): measuring against etcd, and against no accountability. *Partly superseded.*
+- [thin-rounds.md](thin-rounds.md): what a round and a packet cost a server that has few calls.
 - [rounds.md](rounds.md): busy processes work in rounds that begin by the wall clock.
 - [where-the-time-goes.md](where-the-time-goes.md): the full shape beside a bare probe, phase by phase, and what stands in the way.
 - [the-peaks-device.md](the-peaks-device.md): where a typical and a slow write spend their time, a slow sync that made the next slower, and short rounds for light loads.
