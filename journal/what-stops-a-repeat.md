@@ -81,11 +81,11 @@ Each time a copy had relied on the present state of something that another may c
 |The first copy always closes the call|It does nothing if that copy dies, and costs every call a claim|
 |A later copy reads the record's history before it pays|Not enough. The first copy may be the late one, and a put and a delete fit between the look and the payment. It is kept for rules 5|
 |All transactions of a call have its idempotency key|Under rules 6 that is stored with the payer's account too, so the call's second transaction would be turned down|
-|Each has an idempotency key from its own text|It stops only a copy that splits the batch the same way. It is kept for rules 5, where a test with that race passes, and one with another split fails|
+|Each has an idempotency key from its own text|It stops only a copy that splits the batch the same way. Rules 5 had it until [the copies took turns](bugs/bug-raced-copies-of-a-batch-pay-twice.md)|
 |**A comparison that sees a delete**|Chosen, for rules 6. It takes the place of "absent", so a transaction is no longer, and leaves nothing more in the state. It passes both tests|
 
 A script tried this on real processes, for 25 s under each version of the rules and through the switch. It sent three copies of each batch of three payments within a second, while a worker kept deleting the records and funding the payer.
-Before the mend, 2,100 of 3,528 results were of a payment that was made twice, or were false. After it none of 4,185 was, though 2,273 were `unknown`, as the worker left few records to find. It did not meet the race that rules 5 still have. The cost was not timed, as the machine was crowded.
+Before the mend, 2,100 of 3,528 results were of a payment that was made twice, or were false. After it none of 4,185 was, though 2,273 were `unknown`, as the worker left few records to find. It did not meet the race that rules 5 still had. The cost was not timed, as the machine was crowded.
 
 That comparison tells when a key was deleted, so it needs the right to read. For a firm that may only write, only the first copy pays. At first it asked for a key that was never written, which [barred a record's name for good](bugs/bug-named-batch-never-pays-a-reused-record.md). One that may only create cannot put a deleted key anyway.
 A record can also be replaced, so [a conflict with a newer value](bugs/bug-named-batch-calls-its-own-payment-a-conflict.md) needs the call closed.
@@ -101,5 +101,4 @@ A record can also be replaced, so [a conflict with a newer value](bugs/bug-named
 |Where a rule for all keys denies that under rules 5: say `unknown` for what is short|Such a union would never hear `short` behind nginx|
 |**There: at the record that the firm could use first,** by the charter's versions|Chosen. Grants and the switch only add later places|
 
-In such a union, under rules 5, the claims still move if the firm loses its right to that record, and there are none if it has a right to no record. A different batch with another first record goes unnoticed there, under rules 6 too.
-A rule that lets every firm read `ledgerwatch:batches/` does not help afterwards, since the place that was usable first stays.
+A key beside the payer's account [now comes before the records](bugs/bug-named-batch-pays-after-a-grant.md).

@@ -62,11 +62,13 @@ func TestUnderRules5TheRepeatOfANamedBatchPaysNothingAfterAGrant(t *testing.T) {
 
 // The repeat may not read the first record, and so cannot say that it is unpaid.
 func TestTheRepeatOfANamedBatchPaysNothingAfterTheSwitchToRules6(t *testing.T) {
-	repeatAfter(t, "unknown short", func(u union, d door) {
-		d.amend(u, charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "6"})
-		c, claim := u.Client("c2"), session.Claim([]byte("fees/0"), "probe", []byte("probe"))
-		eventually(d.T, "the shard goes by rules 6", func() bool { _, err := c.Txn(labtest.Context(d.T), claim); return err == nil })
-	})
+	repeatAfter(t, "unknown short", switchToRules6)
+}
+
+func switchToRules6(u union, d door) {
+	d.amend(u, charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "6"})
+	c, claim := u.Client("c2"), session.Claim([]byte("fees/0"), "probe", []byte("probe"))
+	eventually(d.T, "the shard goes by rules 6", func() bool { _, err := c.Txn(labtest.Context(d.T), claim); return err == nil })
 }
 
 func TestTheRepeatOfANamedBatchPaysNothingWhoseRecordWasDeleted(t *testing.T) {
@@ -132,11 +134,15 @@ func TestAPayerThatMayNotReadItsRecordsPaysOnceUnderEachName(t *testing.T) {
 
 // holdFirstCopy begins a named call of two payments. It gives each of its transactions to be sent later, and then its outcomes.
 func holdFirstCopy(u union) (held chan func(), ended chan []batching.Outcome) {
+	return holdCopy(u, nil)
+}
+
+func holdCopy(u union, forbids func(*client.Transfer) error) (held chan func(), ended chan []batching.Outcome) {
 	c := u.Client("c5")
 	transact := func(txn client.Txn, done func(*client.TxnResult, error)) { c.StartTxn(txn, time.Minute, done) }
 	held, ended = make(chan func(), 8), make(chan []batching.Outcome, 1)
 	batching.Door{
-		Name: "one", Self: u.Charter.Named("c5").ID, Charter: c.Charter, Now: time.Now, Claim: transact,
+		Name: "one", Self: u.Charter.Named("c5").ID, Charter: c.Charter, Now: time.Now, Claim: transact, Forbids: forbids,
 		Probe:    func(_ []byte, done func(error)) { done(nil) },
 		Get:      func(get client.Op, done func(*client.Result, error)) { c.Start(get, time.Minute, done) },
 		Transact: func(txn client.Txn, done func(*client.TxnResult, error)) { held <- func() { transact(txn, done) } },
@@ -177,13 +183,13 @@ func TestNoCopyOvertakesOneThatMayNotReadItsRecordsAfterAGrant(t *testing.T) {
 }
 
 // overtaken makes a named call of two payments. While its transaction is on its way, another copy pays, and a worker deletes the records.
-func overtaken(t *testing.T, rules func(*charter.Draft), before func(door)) {
+func overtaken(t *testing.T, rules func(*charter.Draft), before func(union, door)) {
 	u, g := serving(t, 4, rules)
 	d := door{t, g}
 	d.openTheDay()
 	held, ended := holdFirstCopy(u)
 	late := <-held
-	before(d)
+	before(u, d)
 	d.wantOutcomes("ok ok", []string{paying("pay/1", "a", "b", 1), paying("pay/2", "a", "b", 2)}, gateway.IdempotencyHeader, "one")
 	d.want(200, "DELETE", "/v1/kv/pay/1", "")
 	d.want(200, "DELETE", "/v1/kv/pay/2", "")
@@ -197,11 +203,11 @@ func overtaken(t *testing.T, rules func(*charter.Draft), before func(door)) {
 }
 
 func TestAnOvertakenCopyOfABatchPaysNothingWhoseRecordWasDeleted(t *testing.T) {
-	underEachRules(t, func(t *testing.T, rules func(*charter.Draft)) { overtaken(t, rules, func(door) {}) })
+	underEachRules(t, func(t *testing.T, rules func(*charter.Draft)) { overtaken(t, rules, func(union, door) {}) })
 }
 
 // The other copy then has only the first payment to make, and so sends another transaction.
-func payingTheSecond(d door) { d.wantOutcomes("ok", []string{paying("pay/2", "a", "b", 2)}) }
+func payingTheSecond(_ union, d door) { d.wantOutcomes("ok", []string{paying("pay/2", "a", "b", 2)}) }
 
 func TestAnOvertakenCopyOfABatchPaysNothingThoughItIsSplitOtherwise(t *testing.T) {
 	t.Parallel()
@@ -209,8 +215,64 @@ func TestAnOvertakenCopyOfABatchPaysNothingThoughItIsSplitOtherwise(t *testing.T
 }
 
 func TestUnderRules5AnOvertakenCopyOfABatchPaysNothingThoughItIsSplitOtherwise(t *testing.T) {
-	knownbug.Open(t, "named-batch-pays-twice under rules 5", `"94"`)
-	overtaken(t, underFifthRules, payingTheSecond)
+	t.Parallel()
+	for name, access := range barringFees() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			overtaken(t, func(d *charter.Draft) { d.Rules, d.Access = charter.FifthRules, access }, payingTheSecond)
+		})
+	}
+}
+
+func TestACopyOfABatchFromBeforeTheSwitchToRules6PaysNothingOnceItIsOvertaken(t *testing.T) {
+	t.Parallel()
+	overtaken(t, underFifthRules, switchToRules6)
+}
+
+// The other copy's gateway forbids the second payment. The first copy must then make that, and only that.
+func TestUnderRules5AnOvertakenCopyOfABatchPaysWhatIsLeft(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 4, underFifthRules)
+	d := door{t, g}
+	d.openTheDay()
+	finish := func(held chan func(), ended chan []batching.Outcome) {
+		for {
+			select {
+			case send := <-held:
+				send()
+			case <-ended:
+				return
+			}
+		}
+	}
+	held, ended := holdFirstCopy(u)
+	late := <-held
+	finish(holdCopy(u, func(t *client.Transfer) error { return map[string]error{"pay/2": client.ErrDenied}[t.Record] }))
+	d.want(200, "DELETE", "/v1/kv/pay/1", "")
+	late()
+	finish(held, ended)
+	d.holds("acct/a", "97")
+}
+
+// No key below the accounts may be named, so the copies cannot take turns.
+func TestUnderRules5OnlyTheFirstCopyPaysIfTheyCannotTakeTurns(t *testing.T) {
+	t.Parallel()
+	access := []charter.Rule{{Prefix: ""}}
+	for _, prefix := range []string{"acct/a", "acct/b", "pay/", "day"} {
+		access = append(access, charter.Rule{Prefix: prefix, Read: []string{charter.Everyone}, Write: []string{charter.Everyone}})
+	}
+	u, g := serving(t, 4, underFifthRules, func(d *charter.Draft) { d.Access = access })
+	d := door{t, g}
+	d.openTheDay()
+	held, ended := holdFirstCopy(u)
+	late := <-held
+	batch := []string{paying("pay/1", "a", "b", 1), paying("pay/2", "a", "b", 2)}
+	d.wantOutcomes("unknown unknown", batch, gateway.IdempotencyHeader, "one")
+	d.holds("acct/a", "100")
+	late()
+	<-ended
+	d.wantOutcomes("ok ok", batch, gateway.IdempotencyHeader, "one")
+	d.holds("acct/a", "97")
 }
 
 func TestAnInvalidPaymentLeavesANamedBatchsOthersShort(t *testing.T) {
@@ -221,7 +283,7 @@ func TestAnInvalidPaymentLeavesANamedBatchsOthersShort(t *testing.T) {
 }
 
 func TestWhereAllIsShutAnotherBatchUnderOneIdempotencyKeyIsInvalid(t *testing.T) {
-	knownbug.Open(t, "another batch under one key", `the outcomes are "short"`)
+	t.Parallel()
 	_, g := serving(t, 1, underFifthRules, func(d *charter.Draft) { d.Access = barringFees()["shut by default"] })
 	d := door{t, g}
 	d.openTheDay()
@@ -229,11 +291,22 @@ func TestWhereAllIsShutAnotherBatchUnderOneIdempotencyKeyIsInvalid(t *testing.T)
 	d.wantOutcomes("invalid", []string{paying("pay/2", "a", "b", 500)}, gateway.IdempotencyHeader, "one")
 }
 
+func TestUnderRules5TheRepeatOfABatchWithNoRightToAnyRecordPaysNothingAfterAGrant(t *testing.T) {
+	t.Parallel()
+	repeatAfterEveryGrant(t, barringFees()["shut by default"])
+}
+
+// Rules 5 store nothing for a firm that may name none of a batch's keys.
 func TestUnderRules5TheRepeatOfABatchWithNoRightToAnyKeyPaysNothingAfterAGrant(t *testing.T) {
 	knownbug.Open(t, "named-batch-pays-after-a-grant where all is shut", `the outcomes are "ok"`)
-	u, g := serving(t, 1, underFifthRules, func(d *charter.Draft) { d.Access = barringFees()["shut by default"] })
+	others := []string{"f2"}
+	repeatAfterEveryGrant(t, []charter.Rule{{Prefix: "", Read: others, Write: others}})
+}
+
+func repeatAfterEveryGrant(t *testing.T, access []charter.Rule) {
+	u, g := serving(t, 1, underFifthRules, func(d *charter.Draft) { d.Access = access })
 	d, batch := door{t, g}, []string{paying("fees/1", "a", "b", 1)}
-	d.openTheDay()
+	door{t, open(t, u.config(t, "c2"))}.openTheDay()
 	d.wantOutcomes("denied", batch, gateway.IdempotencyHeader, "one")
 	d.amend(u, charter.Change{Kind: charter.SetAccess})
 	eventually(t, "the shard has the amendment", func() bool { return d.send("PUT", "/v1/kv/fees/0", strings.NewReader("x")).code == 200 })

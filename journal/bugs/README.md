@@ -200,6 +200,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-named-batch-pays-after-the-switch.md](bug-named-batch-pays-after-the-switch.md): the switch to rules 6 moved those claims too.
 - [bug-named-batch-pays-twice.md](bug-named-batch-pays-twice.md): only a record, which can be deleted, kept a batch's repeat from paying.
 - [bug-named-batch-calls-its-own-payment-a-conflict.md](bug-named-batch-calls-its-own-payment-a-conflict.md): a batch's repeat took a replaced record for another payment's.
+- [bug-raced-copies-of-a-batch-pay-twice.md](bug-raced-copies-of-a-batch-pay-twice.md): under rules 5, copies that split a batch differently did not stop each other.
 - [bug-rules-5-batch-pays-after-a-conflict.md](bug-rules-5-batch-pays-after-a-conflict.md): a held first copy paid once the record in its way was deleted.
 - [bug-rules-5-blind-payer-repeat-pays-twice.md](bug-rules-5-blind-payer-repeat-pays-twice.md): a later copy paid though it could not look at the record.
 - [bug-named-batch-never-pays-a-reused-record.md](bug-named-batch-never-pays-a-reused-record.md): a named batch asked for a key that was never written.

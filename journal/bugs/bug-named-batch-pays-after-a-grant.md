@@ -13,6 +13,11 @@ Under rules 5 it needs the right to read, create or credit the record. Without a
 
 **Second mend.** The claims lie with [a key of their own on the payer's shard](../what-stops-a-repeat.md#a-named-batch-relies-on-nothing-that-can-be-undone). That also mends rules 5, and a different batch of that payer under the same idempotency key is now `invalid`.
 
+**Third mend.** Where rules 5 deny that key, the claims lie at one that begins with the payer's account, and so has its rights. The records are only the last resort. So no right to a record moves the claims of a firm that can pay (`TestUnderRules5TheRepeatOfABatchWithNoRightToAnyRecordPaysNothingAfterAGrant`, `TestWhereAllIsShutAnotherBatchUnderOneIdempotencyKeyIsInvalid`).
+
+**What has no fix.** Under rules 5 a firm that may name none of those keys can store nothing that a later copy would find. To look at every key that it might have named instead has no bound, and there may be none.
+The only true answer left is `unknown`, for ever, to a plain mistake of rights. `TestUnderRules5TheRepeatOfABatchWithNoRightToAnyKeyPaysNothingAfterAGrant` stays marked for that case.
+
 **Cost.** A named call claims for a payer whose payments the policy forbids, too. Under rules 6 a client can leave a memo on a shard where it has no right.
 
 **Test.** `TestTheRepeatOfANamedBatchPaysNothingAfterAGrant`, `TestTheRepeatOfANamedBatchPaysNothingThatAnotherPolicyForbade` and `TestABareClaimNeedsNoRightAndWaitsInNoQueue`.

@@ -1,6 +1,6 @@
 # A named batch paid again once its record was deleted
 
-> **Current.** Mended under rules 6. Under rules 5 a race remains.
+> **Current.** Mended.
 
 An independent, model-run test found it, by the script `named-batch-pays-twice`.
 
@@ -13,7 +13,6 @@ The same tester's lead was true as well: a payment that its transaction found `i
 
 **Cost.** A copy that is not the first reads each record before it pays, and the head of each absent one's history. Under rules 5 each transaction of a named batch also leaves an idempotency record on each of its shards.
 
-**Still open under rules 5.** Two copies that are under way at once, and split the batch differently, can both pay if the record is deleted between them.
+**Under rules 5** a race outlasted this mend, and has [one of its own](bug-raced-copies-of-a-batch-pay-twice.md).
 
 **Tests.** `TestTheRepeatOfANamedBatchPaysNothingWhoseRecordWasDeleted`, `TestAnOvertakenCopyOfABatchPaysNothingWhoseRecordWasDeleted`, `TestAnOvertakenCopyOfABatchPaysNothingThoughItIsSplitOtherwise` and `TestAnInvalidPaymentLeavesANamedBatchsOthersShort`.
-`TestUnderRules5AnOvertakenCopyOfABatchPaysNothingThoughItIsSplitOtherwise` is marked as open.

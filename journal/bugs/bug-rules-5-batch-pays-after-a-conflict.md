@@ -16,4 +16,4 @@ An independent, model-run test found it, by the script `rules-5-batch-pays-after
 
 **Under load.** The tester's load raced copies of about 340 calls for 15 s, while it froze and cut gateways and deleted each record at the first answer. Under rules 6 one run found no wrong result.
 Under rules 5, one run before the mend made 2 payments that it had called unpaid, and made 5 twice. One run after it had none of the first kind, and made 13 twice. So double payments are not rare under such a load.
-They look like [the race that rules 5 still have](bug-named-batch-pays-twice.md), but were not traced one by one. These runs are too few to say whether the mend, which delays some answers, makes that race likelier.
+They were [traced and mended later](bug-raced-copies-of-a-batch-pay-twice.md).

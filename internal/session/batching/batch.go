@@ -91,10 +91,11 @@ type payer struct {
 	queue              []batch
 	done               func()
 
-	begun     claim
-	claimAt   []byte // the key with which the copies of a named call agree, or nil
-	hasJoined bool   // another copy came first, and both may pay
-	isAlone   bool   // it came first, and no other may pay
+	begun    claim
+	claimAt  []byte // the key with which the copies of a named call agree, or nil
+	mustLook bool   // another copy may have paid
+	isAlone  bool   // it came first, and no other may pay
+	turns    turns
 }
 
 func (p *payer) take(o *Outcome) {
@@ -180,7 +181,7 @@ func (p *payer) sendNext(first ...batch) {
 	}
 	b := p.queue[0]
 	p.queue = p.queue[1:]
-	p.Transact(p.once(b.txn()), func(r *session.TxnResult, err error) { p.conclude(b, r, err) })
+	p.transact(b, b.txn(), func(r *session.TxnResult, err error) { p.conclude(b, r, err) })
 }
 
 // txn puts each payee's records directly before its credit. That tells its shard which of them to mark: see [reference.Txn.Records].
@@ -269,7 +270,7 @@ func (p *payer) endShort(b batch, r *session.TxnResult) {
 	}
 	run, txn := rest[:count], Alone(next)
 	txn.If, p.queue = run.absent(), grouped(rest[count:])
-	p.Transact(p.once(txn), func(r *session.TxnResult, err error) {
+	p.transact(run, txn, func(r *session.TxnResult, err error) {
 		switch {
 		case err == nil && run.lacksFunds(r):
 			p.endShort(run, r)

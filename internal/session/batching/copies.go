@@ -18,8 +18,8 @@ import (
 // For each payer the copies agree by two idempotency keys, at a place that no grant moves. Each copy first claims `begun`, and so learns
 // the revision at which the call began. A payment is made only if its record has been absent ever since. So it is made once, and never after a conflict.
 //
-// Where neither the copy nor its transaction can see a delete, only the first copy pays. Under rules 6 a grant could change that midway, so a third key
-// settles it: the first copy claims it as `alone` if it may not read a record, and any other as `together`.
+// Where neither the copy nor its transaction can see a delete, only the first copy pays. So it is under rules 5 for a firm that cannot take turns (turns.go).
+// A grant could change that midway, so a third key settles it: such a first copy claims it as `alone`, and any other as `together`.
 //
 // "Short" and "denied" leave no record, and a conflict may be with what has replaced another copy's.
 // For those the other key decides between two cases, by whoever claims it first:
@@ -49,29 +49,39 @@ func begunBy(transfers []Transfer) claim {
 }
 
 var (
-	errUnpaidBefore = errors.New("an earlier copy of this call found it short, denied or invalid: to try again, give a new idempotency key")
-	errEnded        = errors.New("an earlier one has ended the call: to try again, give a new idempotency key")
-	errInTheWay     = errors.New("its record holds something else")
-	errUnseenRecord = fmt.Errorf("%w (this copy paid nothing, as an earlier one may have, unseen: have the record's history read by a firm that may)", session.ErrStaysUnknown)
-	errRecordGone   = fmt.Errorf("%w (its record has been replaced or deleted since this call began, so this copy paid nothing, but an earlier one may have: read the record's history)", session.ErrStaysUnknown)
+	errUnpaidBefore  = errors.New("an earlier copy of this call found it short, denied or invalid: to try again, give a new idempotency key")
+	errEnded         = errors.New("an earlier one has ended the call: to try again, give a new idempotency key")
+	errInTheWay      = errors.New("its record holds something else")
+	errUnseenRecord  = fmt.Errorf("%w (this copy paid nothing, as an earlier one may have, unseen: have the record's history read by a firm that may)", session.ErrStaysUnknown)
+	errLeftToAnother = fmt.Errorf("%w (it was not paid just now, and only an earlier copy of this call may pay it: to try again, give a new idempotency key)", session.ErrStaysUnknown)
+	errRecordGone    = fmt.Errorf("%w (its record has been replaced or deleted since this call began, so this copy paid nothing, but an earlier one may have: read the record's history)", session.ErrStaysUnknown)
 )
 
 // claimsPrefix begins the keys with which claims are stored. Nothing is written there.
 const claimsPrefix = "ledgerwatch:batches/"
 
-// placeOf returns the key for the claims about an account's payments. Its tag puts it on the account's shard, which they all need anyway.
-func placeOf(account string) []byte {
+// placeOf returns a key under a prefix for what concerns an account's payments. Its tag puts it on the account's shard, which they all need anyway.
+func placeOf(prefix, account string) []byte {
 	tag := cmp.Or(string(charter.Tag([]byte(account))), account)
-	return fmt.Appendf(nil, "%s{%s}%s", claimsPrefix, tag[:min(len(tag), reference.MaxKey-128)], wire.Sum([]byte(account)))
+	return fmt.Appendf(nil, "%s{%s}%s", prefix, tag[:min(len(tag), reference.MaxKey-128)], wire.Sum([]byte(account)))
 }
 
-// places returns where the claims may lie, in the order to try. Rules 5 deny a claim to a firm with no right to its key, so the records may have to serve.
-// Those that the firm could use first come first, so that neither a grant nor the switch to rules 6 moves the claims.
-func (p *payer) places() (keys [][]byte) {
-	rest := [][]byte{placeOf(p.all[0].transfer.From)}
-	for _, o := range p.all {
-		rest = append(rest, []byte(o.transfer.Record))
+// places returns where the claims may lie, in the order to try. Rules 5 deny a claim to a firm with no right to its key, so others may have to serve:
+// one that begins with the account, and so has its rights, and failing that the records.
+func (p *payer) places() [][]byte {
+	account := p.all[0].transfer.From
+	keys := [][]byte{placeOf(claimsPrefix, account)}
+	if beside := placeOf(account+"\x00", account); len(beside) <= reference.MaxKey {
+		keys = append(keys, beside)
 	}
+	for _, o := range p.all {
+		keys = append(keys, []byte(o.transfer.Record))
+	}
+	return p.inOrderOfRights(keys)
+}
+
+// inOrderOfRights returns those of some keys at which the firm could ever claim. Those that it could use first come first, so neither a grant nor the switch to rules 6 moves the first.
+func (p *payer) inOrderOfRights(rest [][]byte) (keys [][]byte) {
 	union := p.Charter()
 	for version := 0; version <= union.Version() && len(rest) > 0; version++ {
 		rest = slices.DeleteFunc(rest, func(key []byte) bool {
@@ -133,18 +143,31 @@ func (p *payer) lead() {
 		record := []byte(o.transfer.Record)
 		return union.May(p.Self, charter.Write, record) && !union.May(p.Self, charter.Read, record)
 	}
-	if union.Rules() < charter.SixthRules || !slices.ContainsFunc(p.allowed, isUnreadable) {
+	mayShare := !slices.ContainsFunc(p.allowed, isUnreadable)
+	if union.Rules() < charter.SixthRules {
+		p.takeTurns()
+		mayShare = p.turns.anchor != nil
+	}
+	if mayShare {
 		p.payReachable()
 		return
 	}
 	p.claim(alone, func(_ *session.TxnResult, err error) {
-		if err != nil && !errors.Is(err, session.ErrReused) {
+		switch {
+		case err != nil && !errors.Is(err, session.ErrReused):
 			p.refuse(err)
-			return
+		case err != nil && p.cannotShare():
+			p.payNothing()
+		default:
+			p.isAlone, p.mustLook = err == nil, err != nil
+			p.payReachable()
 		}
-		p.isAlone, p.hasJoined = err == nil, err != nil
-		p.payReachable()
 	})
+}
+
+// cannotShare reports whether nothing would stop this copy's transaction after another copy's.
+func (p *payer) cannotShare() bool {
+	return p.Charter().Rules() < charter.SixthRules && p.turns.anchor == nil
 }
 
 // join is for a copy that is not the first.
@@ -156,28 +179,24 @@ func (p *payer) join() {
 		case err != nil:
 			p.refuse(err)
 		default:
-			p.hasJoined = true
+			p.mustLook = true
 			p.payUnlessFirstIsAlone()
 		}
 	})
 }
 
 func (p *payer) payUnlessFirstIsAlone() {
-	if p.Charter().Rules() < charter.SixthRules {
-		p.payReachable()
+	if p.Charter().At(0).Rules() < charter.SixthRules { // the first copy may be from before the switch
+		p.takeTurns()
+	}
+	if p.cannotShare() {
+		p.payNothing()
 		return
 	}
 	p.claim(together, func(_ *session.TxnResult, err error) {
 		switch {
 		case errors.Is(err, session.ErrReused):
-			p.lookUp(p.allowed, func() {
-				for _, o := range p.allowed {
-					if o.found == nil {
-						o.Err = errUnseenRecord
-					}
-				}
-				p.sendNext()
-			})
+			p.payNothing()
 		case err != nil:
 			p.refuse(err)
 		default:
@@ -186,9 +205,23 @@ func (p *payer) payUnlessFirstIsAlone() {
 	})
 }
 
+// payNothing leaves the payments to another copy, and tells of those whose records it finds.
+func (p *payer) payNothing() {
+	p.lookUp(p.allowed, func() {
+		for _, o := range p.allowed {
+			if o.isOpen() {
+				o.Err = errLeftToAnother
+			} else if o.found == nil {
+				o.Err = errUnseenRecord
+			}
+		}
+		p.sendNext()
+	})
+}
+
 // pay sends some transfers. A copy that has joined looks first, as under rules 5 no shard can tell it of a deleted record.
 func (p *payer) pay(b batch) {
-	if !p.hasJoined {
+	if !p.mustLook {
 		p.sendNext(grouped(b)...)
 		return
 	}
@@ -223,14 +256,10 @@ func (p *payer) recallClosed() {
 }
 
 // once returns a transaction that takes its second branch if another copy has put one of its records, even one that is deleted by now.
-// Rules 5 have no such comparison. There an idempotency key stops each copy that sends the same transaction.
+// Rules 5 have no such comparison.
 func (p *payer) once(txn session.Txn) session.Txn {
-	switch {
-	case p.began == 0:
+	if p.began == 0 || p.Charter().Rules() < charter.SixthRules {
 		return txn
-	case p.Charter().Rules() < charter.SixthRules:
-		txn.IdempotencyKey = p.name(wire.Sum(txn.Terms()).String())
-		return session.Tentative(txn)
 	}
 	for i, absent := range txn.If {
 		if !p.isAlone && p.Charter().May(p.Self, charter.Write, absent.Key) { // it could not put a deleted key without that right

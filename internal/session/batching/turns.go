@@ -1,0 +1,83 @@
+package batching
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/reference"
+)
+
+// Rules 5 have no comparison that sees a delete. Between one copy's look at a record and its transaction, another copy could pay, and a worker delete the record.
+//
+// So the copies of a call take turns: a payer's transactions are numbered, and each has its number as its idempotency key, which only one can use.
+// A copy goes on to a number only once the one before is used. If another transaction has used that, it first looks at its records again.
+// So whatever takes effect was sent by a copy that knew of all the call's earlier payments.
+//
+// An idempotency key is stored with the transaction's lowest key. So each transaction also names an anchor: a key below all the payer's others, which is never written.
+
+// turns are one payer's, as one copy knows them.
+type turns struct {
+	areTaken bool
+	next     int
+	anchor   []byte // nil if the copy may name none, and then the turns hold up no other copy
+}
+
+// takeTurns has the payer's transactions numbered from now on.
+func (p *payer) takeTurns() {
+	p.turns = turns{areTaken: true}
+	usable := p.inOrderOfRights(p.anchors())
+	mayName := func(right charter.Right) bool { return p.Charter().May(p.Self, right, usable[0]) }
+	if len(usable) > 0 && slices.ContainsFunc([]charter.Right{charter.Read, charter.Create, charter.Credit}, mayName) {
+		p.turns.anchor = usable[0]
+	}
+}
+
+// anchors returns the keys that could be one. All are on the payer's shard. The second is for a union that shuts all keys by default: it lies beside the lowest key.
+func (p *payer) anchors() (keys [][]byte) {
+	account := p.all[0].transfer.From
+	lowest := account
+	for _, o := range p.all {
+		lowest = min(lowest, o.transfer.To, o.transfer.Record)
+	}
+	untagged, _, _ := strings.Cut(lowest, "{")
+	for _, folder := range []string{"", untagged[:strings.LastIndex(untagged, "/")+1]} {
+		if key := placeOf(folder+"\x00", account); string(key) < lowest && len(key) <= reference.MaxKey {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// inTurn returns a transaction that uses the next number, unless it takes its second branch.
+func (p *payer) inTurn(txn session.Txn) session.Txn {
+	if !p.turns.areTaken {
+		return txn
+	}
+	if p.turns.anchor != nil {
+		always := session.Compare{Key: p.turns.anchor, Target: reference.FieldRevision, Relation: reference.NotEqual, Number: -1}
+		txn.If = append(txn.If, always)
+	}
+	txn.IdempotencyKey = p.name(fmt.Sprintf("turn %d %q", p.turns.next, p.all[0].transfer.From))
+	return session.Tentative(txn)
+}
+
+// transact sends the transaction of some transfers, which are no longer in the queue. If another has had its turn, it begins again with all that are left.
+func (p *payer) transact(b batch, txn session.Txn, done func(*session.TxnResult, error)) {
+	p.Transact(p.inTurn(p.once(txn)), func(r *session.TxnResult, err error) {
+		isOvertaken := p.turns.areTaken && errors.Is(err, session.ErrReused)
+		if isOvertaken || err == nil && r.Branch != session.Else {
+			p.turns.next++
+		}
+		if !isOvertaken {
+			done(r, err)
+			return
+		}
+		left := slices.Concat(b, slices.Concat(p.queue...))
+		p.queue, p.mustLook = nil, true
+		p.pay(left)
+	})
+}
