@@ -129,8 +129,8 @@ func (g *Gateway) expireLeases(ctx context.Context) {
 
 func (r *rpc) grantLease(q *pb.LeaseGrantRequest) error {
 	r.loggedAs = "lease grant"
-	return r.inSteps(func(context.Context) (proto.Message, error) {
-		l, err := r.leases.Grant(callersWriter{&r.call}, q.ID, q.TTL)
+	return r.inSteps(func(ctx context.Context) (proto.Message, error) {
+		l, err := r.leases.Grant(ctx, callersWriter{&r.call}, q.ID, q.TTL)
 		return &pb.LeaseGrantResponse{Header: r.header(l.Revision), ID: l.ID, TTL: l.Term}, err
 	})
 }

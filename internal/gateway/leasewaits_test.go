@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	etcd "go.etcd.io/etcd/client/v3"
 
 	"quayside.example/ledgerwatch/internal/frame"
@@ -157,4 +158,42 @@ func holdARenewalPastItsTerm(t *testing.T, u union, g *gateway.Gateway, onceGran
 	}
 	release(true)
 	eventually(t, "it ends once nobody renews it", func() bool { return !exists(held) })
+}
+
+// The notice that would tell the firm's other gateway is denied.
+func TestAtTheQuotaNoGatewayEndsALeaseWhoseRenewalWaitsAtAnother(t *testing.T) {
+	t.Parallel()
+	u, g := withQuota(t, reference.NewestRules)
+	holdARenewalPastItsTerm(t, u, g, useUpQuota)
+}
+
+// They are too many to be stamped one by one.
+func TestAtTheQuotaNoGatewayEndsAnyOfManyLeasesWhoseRenewalsWaitAtAnother(t *testing.T) {
+	t.Parallel()
+	u, g := withQuota(t, reference.NewestRules)
+	ctx, c, other := t.Context(), dial(t, g, nil), dial(t, open(t, u.config(t, "c5")), nil)
+	const term, many = 8, 100
+	must(other.Grant(ctx, anHour)) // so that it follows the leases
+	var granting sync.WaitGroup
+	for id := range int64(many) {
+		granting.Go(func() {
+			must(pb.NewLeaseClient(c.ActiveConnection()).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: 1 + id, TTL: term}))
+		})
+	}
+	granting.Wait()
+	useUpQuota(t, c)
+	var releases []func(bool)
+	for id := range int64(many) {
+		releases = append(releases, g.HoldRenewal(1+id))
+	}
+	count := func() int { return len(must(other.Leases(ctx)).Leases) }
+	for range 2 * term {
+		if time.Sleep(time.Second); count() != 1+many {
+			t.Fatal("some have ended")
+		}
+	}
+	for _, release := range releases {
+		release(true)
+	}
+	eventually(t, "they end once nobody renews them", func() bool { return count() == 1 })
 }

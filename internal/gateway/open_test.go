@@ -10,7 +10,6 @@ import (
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/knownbug"
-	"quayside.example/ledgerwatch/reference"
 )
 
 func TestUnderRules5ARenewalUsesNoQuota(t *testing.T) {
@@ -23,13 +22,6 @@ func TestUnderRules5ARenewalUsesNoQuota(t *testing.T) {
 	if got := must(u.Client("c2").Get(t.Context(), key)); got.Revision != uint64(grant.Revision) {
 		t.Error("the renewal has left a version, which the quota counts")
 	}
-}
-
-// The write that would tell the firm's other gateway is denied.
-func TestAtTheQuotaNoGatewayEndsALeaseWhoseRenewalWaitsAtAnother(t *testing.T) {
-	knownbug.Open(t, "late-renewal-ends-at-another-gateway", "the other has ended too")
-	u, g := withQuota(t, reference.NewestRules)
-	holdARenewalPastItsTerm(t, u, g, useUpQuota)
 }
 
 // Any transaction that compares a value has such a guard, since a shard sees only salted digests.

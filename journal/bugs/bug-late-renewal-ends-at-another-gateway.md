@@ -1,6 +1,6 @@
 # One gateway ended leases whose renewals waited at another
 
-> **Current.** Fixed, except for a firm that is at its quota.
+> **Current.** Fixed.
 
 Found by the first run of `TestLongTenThousandLeasesOutlastAnOverloadALostGatewayAStoppedShardAndAStalledCouncil`.
 
@@ -20,9 +20,20 @@ Every gateway watches that record, and counts those terms again. Earlier release
 
 Our first test lost the renewal's frames. The notice then waited behind them too: a gateway that cannot write to the shard can tell nobody, and must send its callers away.
 
-**Cost.** While renewals are late, up to 8 bytes for each lease five times a term. Those leave versions and use quota, and at the quota no notice is written.
+**Cost.** While renewals are late, up to 8 bytes for each lease five times a term. Those leave versions and use quota.
 
-**Tests.** `TestNoGatewayEndsALeaseWhoseRenewalWaitsAtAnother`, and the long test above. Its twin at the quota is marked.
+**At the quota** the notice is denied, and at first the leases still ended. But no stamp is denied. So the gateway then stamps up to 64 late leases itself, ahead of the renewals that wait.
+For more it stamps one record, the beacon, which stands for a notice of every lease. In a union with a quota, each gateway asks for that stamp before it ends a lease. The beacon is written before the first grant, while there is room.
+
+| Also weighed | Why not |
+|---|---|
+| End no lease while a put is denied, as under rules 5 | A dead holder's lock would stay for as long as the firm is at its quota |
+| Only stamp the late leases | Ten thousand stamps are as late as the renewals |
+| Only the beacon | One stuck renewal would keep every dead holder's lease |
+
+That costs a union with a quota one more write for each lease that runs out. While many renewals are late at the quota, dead holders' leases stay too. If a restore loses the beacon of a firm at its quota, each late lease is stamped by itself.
+
+**Tests.** `TestNoGatewayEndsALeaseWhoseRenewalWaitsAtAnother`, and the long test above. At the quota: `TestAtTheQuotaNoGatewayEndsALeaseWhoseRenewalWaitsAtAnother` and `TestAtTheQuotaNoGatewayEndsAnyOfManyLeasesWhoseRenewalsWaitAtAnother`.
 
 **The long test afterwards.** With the flood in its own process it was run once, with six more minutes of calm. None of 10,000 leases ended in 999,070 renewals, and 407 holders passed a lock round with no two passing its guard.
 The flood got only 209 puts served, as the renewals go first and the three cores were full. With `retention` at 30 s, the three busy disks held 313, 314 and 400 MiB at second 330, and 323, 327 and 394 MiB four minutes later.

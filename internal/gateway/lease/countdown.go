@@ -23,6 +23,8 @@ type countdown struct {
 	leases   map[ID]*count
 	renewing map[ID]*inHand
 	notices  map[string]uint64 // the revision of each gateway's that was last heeded
+
+	beaconStamp uint64 // likewise
 }
 
 type count struct {
@@ -88,11 +90,15 @@ func (c *countdown) restamp(id ID, revision, stamp uint64, now time.Duration) {
 	if l == nil || l.revision != revision || l.stamp == stamp {
 		return
 	}
-	since, isKnown := c.hearings.passed(stamp)
-	if !isKnown {
-		since = c.countedBy(now)
+	l.stamp, l.endsAt = stamp, max(l.endsAt, c.countedAt(stamp, now)+padded(l.term))
+}
+
+// countedAt returns the most that had been counted when a stamp was made.
+func (c *countdown) countedAt(stamp uint64, now time.Duration) time.Duration {
+	if since, isKnown := c.hearings.passed(stamp); isKnown {
+		return since
 	}
-	l.stamp, l.endsAt = stamp, max(l.endsAt, since+padded(l.term))
+	return c.countedBy(now)
 }
 
 // countedBy returns the most that a hearing would have counted by a time.

@@ -53,6 +53,7 @@ func signal(waiter chan<- struct{}) {
 func (b *Book) Expire(ctx context.Context, e Expiry) {
 	defer b.expiring.Wait()
 	b.expiring.Go(func() { b.tellOfLate(ctx, e) })
+	b.expiring.Go(func() { b.tendBeacon(ctx) })
 	for {
 		select {
 		case <-ctx.Done():

@@ -3,6 +3,7 @@ package lease
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -46,25 +47,36 @@ func (b *Book) tellOfLate(ctx context.Context, e Expiry) {
 			return
 		case <-looks:
 		}
-		var notice []byte
-		b.changeCount(func(c *countdown) { notice = c.takeLate(b.timer()) })
-		if len(notice) == 0 {
+		var late map[ID]uint64
+		b.changeCount(func(c *countdown) { late = c.takeLate(b.timer()) })
+		if len(late) == 0 {
 			continue
 		}
 		writing, cancel := context.WithTimeout(ctx, patience)
-		if _, err := b.client.Do(writing, session.Urgent(client.Op{Kind: client.Put, Key: key, Value: notice})); err != nil {
+		_, err := b.client.Do(writing, session.Urgent(client.Op{Kind: client.Put, Key: key, Value: noticeOf(late)}))
+		if errors.Is(err, client.ErrDenied) && b.needsBeacon() {
+			b.stampLate(writing, late)
+		} else if err != nil {
 			e.Logger.Debug("cannot tell the firm's other gateways of late renewals", "error", err)
 		}
 		cancel()
 	}
 }
 
-// takeLate returns a notice of the renewals that are late, and takes it to be sent.
-func (c *countdown) takeLate(now time.Duration) (notice []byte) {
+// takeLate returns the leases whose renewals are late, with the revisions of their records, and takes them to be named in a notice.
+func (c *countdown) takeLate(now time.Duration) map[ID]uint64 {
+	late := map[ID]uint64{}
 	for id, waiting := range c.renewing {
-		if l := c.leases[id]; l != nil && l.term > 0 && now-waiting.since >= l.term/lateAfter && len(notice)+idBytes <= reference.MaxValue {
-			notice, waiting.since = binary.BigEndian.AppendUint64(notice, uint64(id)), now
+		if l := c.leases[id]; l != nil && l.term > 0 && now-waiting.since >= l.term/lateAfter && len(late) < reference.MaxValue/idBytes {
+			late[id], waiting.since = l.revision, now
 		}
+	}
+	return late
+}
+
+func noticeOf(late map[ID]uint64) (notice []byte) {
+	for id := range late {
+		notice = binary.BigEndian.AppendUint64(notice, uint64(id))
 	}
 	return notice
 }

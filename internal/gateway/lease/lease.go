@@ -3,6 +3,7 @@
 //	term/ID   the lease's term in seconds, or 0 once it is closing. Each renewal stamps it (stamps.go), or before rules 6 writes it again.
 //	keys/ID   the keys that may have the lease. Each put with the lease writes it again, in the put's transaction.
 //	term/late/GATEWAY   the leases whose renewals are late at that gateway (late.go).
+//	beacon    an empty record, whose stamp stands for that at the quota (atquota.go).
 //
 // A key has the lease for as long as its value's salt names it ([session.LeaseIn]). A lease ends in one transaction with those keys.
 // No record holds a time: each of the firm's gateways counts how long it has seen a term unrenewed (expiry.go), and any may end the lease.
@@ -16,6 +17,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -63,6 +65,8 @@ type Book struct {
 	prefix      string // of all the firm's keys for leases
 	terms, keys string
 	trial       string // a key that is put only to see whether the quota allows that
+	beacon      []byte
+	beaconAt    atomic.Uint64 // its revision, or 0 while that is unknown
 	wake        chan struct{}
 	endings     chan struct{} // a place for each that is under way
 	renewals    chan struct{} // likewise
@@ -78,7 +82,7 @@ func NewBook(c *client.Client, self *charter.Member) *Book {
 	tagged := c.Charter().LeasesOf(self.Firm)
 	prefix, _, _ := strings.Cut(tagged, "{")
 	return &Book{
-		client: c, self: self, prefix: prefix, terms: tagged + "term/", keys: tagged + "keys/", trial: tagged + "trial",
+		client: c, self: self, prefix: prefix, terms: tagged + "term/", keys: tagged + "keys/", trial: tagged + "trial", beacon: []byte(tagged + "beacon"),
 		wake: make(chan struct{}, 1), endings: make(chan struct{}, mostEndings), renewals: make(chan struct{}, mostRenewals),
 		timer: tuning.StartTimer(),
 	}
@@ -108,7 +112,7 @@ type Lease struct {
 }
 
 // Grant makes a lease. With an ID of 0 it draws one.
-func (b *Book) Grant(w Writer, id ID, term int64) (Lease, error) {
+func (b *Book) Grant(ctx context.Context, w Writer, id ID, term int64) (Lease, error) {
 	if term > MaxTerm {
 		return Lease{}, ErrLongTerm
 	}
@@ -117,6 +121,7 @@ func (b *Book) Grant(w Writer, id ID, term int64) (Lease, error) {
 	}
 	term = max(term, MinTerm)
 	defer b.rouse()
+	b.keepBeacon(ctx)
 	wrote, err := w.Write(client.Op{Kind: client.Put, Key: keyOf(b.terms, id), Value: b.termValue(term), If: true})
 	switch {
 	case err != nil:
@@ -170,7 +175,7 @@ func (b *Book) tryRenewal(w Writer, l Lease) (Lease, error) {
 		l.Term, l.written, l.isStamped = termIn(got.Value), got.Revision, isStamped(got.Value)
 	}
 	if l.isStamped {
-		stamped, err := w.Write(session.Urgent(b.aboutStamp(l.ID, reference.RenewSuffix, l.written)))
+		stamped, err := w.Write(session.Urgent(aboutStamp(keyOf(b.terms, l.ID), reference.RenewSuffix, l.written)))
 		if err != nil {
 			return unknown, err
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 
@@ -29,9 +30,9 @@ func (b *Book) termValue(seconds int64) (value []byte) {
 	return strconv.AppendInt(value, seconds, 10)
 }
 
-// aboutStamp returns a request about a lease's stamp. If the shard heeds it, the result is Repeated, and its Index is the stamp.
-func (b *Book) aboutStamp(id ID, suffix string, expect uint64) client.Op {
-	return client.Op{Kind: client.Delete, Key: append(keyOf(b.terms, id), suffix...), If: true, Expect: expect, IdempotencyKey: rand.Text()}
+// aboutStamp returns a request about a record's stamp. If the shard heeds it, the result is Repeated, and its Index is the stamp.
+func aboutStamp(record []byte, suffix string, expect uint64) client.Op {
+	return client.Op{Kind: client.Delete, Key: slices.Concat(record, []byte(suffix)), If: true, Expect: expect, IdempotencyKey: rand.Text()}
 }
 
 // noStamp is one that no lease has.
@@ -44,7 +45,7 @@ var (
 
 // seal keeps a lease from being stamped again, if it has some stamp. Otherwise it counts the lease from the one that it has.
 func (b *Book) seal(ctx context.Context, id ID, revision, stamp uint64) error {
-	found, err := b.client.Do(ctx, session.Urgent(b.aboutStamp(id, reference.SealSuffix, stamp)))
+	found, err := b.client.Do(ctx, session.Urgent(aboutStamp(keyOf(b.terms, id), reference.SealSuffix, stamp)))
 	switch {
 	case err != nil:
 		return err
@@ -69,7 +70,7 @@ func (b *Book) hearOfRenewals(ctx context.Context, id ID, revision uint64) {
 	if !isDue {
 		return
 	}
-	if found, err := b.client.Do(ctx, b.aboutStamp(id, reference.SealSuffix, noStamp)); err == nil && found.Repeated {
+	if found, err := b.client.Do(ctx, aboutStamp(keyOf(b.terms, id), reference.SealSuffix, noStamp)); err == nil && found.Repeated {
 		b.noteStamp(id, revision, found.Index)
 	}
 }
@@ -83,6 +84,9 @@ func (b *Book) ruleOutRenewals(ctx context.Context, id ID, l count) error {
 	switch {
 	case l.term == 0:
 	case l.isStamped:
+		if err := b.heedBeacon(ctx, id); err != nil {
+			return err
+		}
 		return b.seal(ctx, id, l.revision, l.stamp)
 	case b.client.Charter().Limits().Quota != 0: // which denies its renewals, and allows its end
 		_, err := b.client.Do(ctx, session.Urgent(client.Op{Kind: client.Put, Key: []byte(b.trial)}))
