@@ -29,7 +29,7 @@ func TestLongAnAuditOfASilentShardKeepsItsChallenge(t *testing.T) {
 // H2544.
 func TestAReceiptIsAuditedThoughItsLeaderHasBeenDrained(t *testing.T) {
 	t.Parallel()
-	u := labtest.InProcess(t, 4, 5, 1, 1)
+	u := labtest.InProcess(t, 4, 8, 1, 1) // any server may come to lead, and a firm's only one cannot be drained
 	auditor := u.Client("c1")
 	put, err := auditor.Put(labtest.Context(t), []byte("k"), []byte("v"))
 	expect(t, err, nil)
