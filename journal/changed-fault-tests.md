@@ -158,3 +158,10 @@ To have today's two liars lie in every claim ended in a refused listing at seed 
 **`TestAShardWithoutTheTimeServesGetsButGivesNoOldHeader`** lost only the councillors' direct replies. At seed 1 the servers then got the time through each other, and rightly gave a fresh header. It now loses those replies too. No second reader has checked that.
 
 **CI plays eight rogues' unions at once on 32 cores, and not 32.** With one core each, and gets that now wait for syncs, over half of their calls took over 250 ms, and several unions failed calls at their 10 s. No test's limit, load or seed has changed, but the machine is less crowded than it was. No second reader has checked that.
+
+**`TestALateCopyOfAPutThatAPolicyDeniedPutsNothing` and `TestUnderRules5ALateCopyOfADeniedPutPutsNothing`** were marked, and called a gateway with no proxy before it. [The mend](bugs/bug-late-copy-after-a-denial.md) is in nginx's configuration, so both would still fail.
+`TestToolsNginxCallsNoWriteDeniedThatALateCopyMayMake` replaces them, with real nginx. It demands that the caller hears no 403 in either case. No second reader has checked that.
+
+**`TestUnderRules5TheRepeatOfABatchWithNoRightToAnyKeyPaysNothingAfterAGrant`** had a firm with a right to the accounts. That case passes now, as `…NoRightToAnyRecord…`. The old name stays marked, for a firm with no right at all.
+
+**`TestAReceiptIsAuditedThoughItsLeaderHasBeenDrained`** failed 2 times in 39 on two crowded cores, before its audit. Another server than usual had led the put, and the charter refused to drain a firm's only server. Each firm now has two.

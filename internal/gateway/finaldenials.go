@@ -12,6 +12,7 @@ import (
 
 // A shard keeps no idempotency record of a denial. So a copy that a proxy had sent to another gateway could arrive after a grant, or once
 // a quota has room, and make what its caller has heard was denied. Behind a proxy, a denial therefore first uses up the write's idempotency key.
+// Not every denial can, so deploy/nginx.conf also passes on no 403 while an earlier gateway may still have the write.
 
 var (
 	errDeniedBefore = Denied.Because("denied: an earlier request with this idempotency key was denied, and that is final: to try again, give a new one")

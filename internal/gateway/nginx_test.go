@@ -16,8 +16,10 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/gateway/front"
+	"quayside.example/ledgerwatch/internal/gateway/rights"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/transfer"
 	"quayside.example/ledgerwatch/reference"
@@ -122,6 +124,48 @@ func TestToolsNginxRepeatsNoWrite(t *testing.T) {
 		code, kvs := put(key, c.value, c.header), must(reader.Get(t.Context(), key)).Kvs
 		if applied := len(kvs) == 1; code != c.code || applied == (code == 503 || code == 400) || applied && kvs[0].Version != 1 {
 			t.Errorf("case %d got %d, not %d, and left %.100v", i, code, c.code, kvs)
+		}
+	}
+}
+
+// A denial cannot always be made final: not that of a gateway's policy, nor under rules 5 that of a firm with no right to the key.
+func TestToolsNginxCallsNoWriteDeniedThatALateCopyMayMake(t *testing.T) {
+	t.Parallel()
+	labtest.Tool(t, "nginx")
+	u, _ := serving(t, 1, underFifthRules, func(d *charter.Draft) { d.Access = []charter.Rule{{Prefix: "fees/"}} })
+	own, caller := certificate(t), certificate(t)
+	callerTLS, policy := must(front.CallerTLS(caller, caller, own)), filepath.Join(t.TempDir(), "policy")
+	must(0, os.WriteFile(policy, fmt.Appendf(nil, `{"callers": [{"name": %q, "write": ["fees/"]}]}`, callerTLS.Certificates[0].Leaf.Subject.CommonName), 0o600))
+	lax, strict := u.config(t, "c1"), u.config(t, "c5")
+	lax.TLS = must(front.ServerTLS(own, own, caller, lax.Logger))
+	strict.TLS, strict.Policy = lax.TLS, must(rights.Open(policy))
+	var fate atomic.Int32
+	first, second := mortal(t, open(t, lax), lax.TLS, callerTLS, &fate), open(t, strict).HTTPAddress()
+	before := func(first string) string {
+		address := nginx(t, "192.0.2.11:8080", first, "192.0.2.12:8080", second+" backup", // so the order is fixed
+			"proxy_read_timeout 15s", fmt.Sprint("proxy_read_timeout ", patience+5*time.Second),
+			"/etc/ledgerwatch/caller.crt", caller, "/etc/ledgerwatch/caller.key", caller, "/etc/ledgerwatch/ca.crt", own)
+		eventually(t, "nginx listens", func() bool { return fetch(address, "GET", "/v1/charter", "").code == http.StatusOK })
+		return address
+	}
+	bothUp, firstDown := before(first), before(labtest.Address(t))
+	for i, c := range []struct {
+		address      string
+		fate         int32
+		method, path string
+		code         int
+		says         string
+	}{
+		{bothUp, dies, "PUT", "/v1/kv/pay/1", 504, "unknown"},
+		{bothUp, dies, "PUT", "/v1/kv/fees/1", 504, "unknown"},
+		{bothUp, dies, "GET", "/v1/range?prefix=pay/", 403, "policy"},
+		{bothUp, refuses, "PUT", "/v1/kv/pay/2", 403, "policy"},
+		{bothUp, answers, "PUT", "/v1/kv/fees/2", 403, "charter"},
+		{firstDown, answers, "PUT", "/v1/kv/pay/3", 403, "policy"},
+	} {
+		fate.Store(c.fate)
+		if got := fetch(c.address, c.method, c.path, ""); got.code != c.code || !strings.Contains(got.problem().Reason, c.says) {
+			t.Errorf("case %d got %d %s", i, got.code, got.body)
 		}
 	}
 }

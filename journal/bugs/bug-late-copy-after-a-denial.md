@@ -1,6 +1,6 @@
 # A late copy made a write that had got 403
 
-> **Current.** Mended for the charter's denials, but under rules 5 only if the firm has some right to the write's lowest key. Open for most denials by a gateway's policy.
+> **Current.** Mended behind the supplied nginx.conf, which operators must install anew.
 
 It was found by reasoning, while [the same bug in batches](bug-short-payment-is-paid-behind-nginx.md) was mended. It had a marked test, and no script.
 
@@ -23,4 +23,10 @@ It was found by reasoning, while [the same bug in batches](bug-short-payment-is-
 
 **Limits.** Under rules 5 the claim needs some right to the lowest key. A denial by a gateway's own policy is made final only for a transaction whose caller may read its record. Otherwise a caller with no rights could make the gateway write, and use up the idempotency keys of other programs.
 
-**Tests.** `TestALateCopyOfADeniedPaymentPaysNothing`, `TestALateCopyOfADeniedPutPutsNothing` and `TestALateCopyOfAPaymentThatAQuotaDeniedPaysNothing`. `TestUnderRules5ALateCopyOfADeniedPutPutsNothing` and `TestALateCopyOfAPutThatAPolicyDeniedPutsNothing` are marked as open.
+**Second mend.** Those limits have one cause: a gateway cannot tell whether another has had the write. nginx can, and already judges a 503 so. It now passes on a 403 for a write only if each earlier gateway refused it or was never reached, and otherwise says 504.
+That covers every kind of denial, needs no write, and gives a caller with no rights no power. nginx drops the body of an answer that it judges, so a gateway repeats a 403's body in a header.
+
+**Its cost.** While a gateway is frozen, a denied write that went there first gets 504, even if the denial was made final. Behind the new configuration, a gateway of ead48d02 gives a 403 with no reason.
+A caller's own repeat of a write that was left unknown can still get 403 while the first is under way, with or without a proxy.
+
+**Tests.** `TestALateCopyOfADeniedPaymentPaysNothing`, `TestALateCopyOfADeniedPutPutsNothing` and `TestALateCopyOfAPaymentThatAQuotaDeniedPaysNothing`. `TestToolsNginxCallsNoWriteDeniedThatALateCopyMayMake` has the two cases that were left.

@@ -2,6 +2,7 @@ package front
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"iter"
 	"maps"
@@ -51,10 +52,18 @@ func (p *Problem) WithCode(code int) *Problem { return &Problem{p.Outcome, p.Rea
 // Error returns the reason.
 func (p *Problem) Error() string { return p.Reason }
 
+// denialHeader repeats the body of a 403. nginx must judge whether another gateway may yet make the write, and drops the body of whatever it judges.
+const denialHeader = "Ledgerwatch-Denial"
+
 // SendProblem answers a request with a problem.
 func SendProblem(w http.ResponseWriter, p *Problem) {
 	if p.Outcome == Refused {
 		w.Header().Set("Retry-After", "1")
 	}
-	SendJSON(w, cmp.Or(p.code, usualCodes[p.Outcome]), p)
+	code := cmp.Or(p.code, usualCodes[p.Outcome])
+	if code == http.StatusForbidden {
+		body, _ := json.Marshal(p) // two strings always can be
+		w.Header().Set(denialHeader, string(body))
+	}
+	SendJSON(w, code, p)
 }
