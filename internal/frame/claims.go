@@ -220,6 +220,9 @@ func (f *Claims) open(c *coder) error {
 	return f.Parcel.Check(c.checker)
 }
 
+// Signer returns the process that has sealed a decoded claim.
+func (m *Claim) Signer() chain.Process { return m.parcel.Seal.Process }
+
 // Signed returns a decoded claim with its authenticator.
 func (m *Claim) Signed() export.Claim {
 	signed := m.Claim

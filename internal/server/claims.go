@@ -99,7 +99,7 @@ func (q *firmAsks) dropRepeated(a *claimsAsk) {
 
 // step makes the claims that can be made, as far as the pace allows.
 func (r *readers) step() {
-	if len(r.firms) == 0 && r.walks.bytes == 0 {
+	if len(r.firms) == 0 && r.walks.isEmpty() {
 		return
 	}
 	began, clock := r.n.setup.Now(), r.n.shared.Latest()

@@ -72,8 +72,8 @@ const (
 	farthestAhead, askFor = time.Second, 3 * time.Second
 	// A firm's asks hold at most about mostAskBytes. Each counts for askBytes, and each of its parts for partBytes, besides their keys.
 	mostAskBytes, askBytes, partBytes = 4 << 20, 2 << 10, 256
-	// Watchers share claims of up to about mostSharedBytes, for at most sharedFor. That is less than a watch's step.
-	mostSharedBytes, sharedFor = 8 << 20, 100 * time.Millisecond
+	// Watchers share claims of up to about mostSharedBytes, for between sharedFor and twice that. So one that is a few steps late costs no more.
+	mostSharedBytes, sharedFor = 16 << 20, 500 * time.Millisecond
 )
 
 // mostTicked bounds the shards that are ticked at once. Thousands that all complain in one batch would make this server seem dead too.

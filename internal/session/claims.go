@@ -25,6 +25,7 @@ type round struct {
 	closedAt        time.Duration           // when a part last was, or 0
 	done            func()
 	stirred         func(revision uint64) // ends a quiet round in place of done
+	retreat         func()                // if set, ends the round in place of done once a shard keeps it waiting
 	// If lacksThird is set, the round asks all three members, and needs them all to agree. This ends it in place of done, if only two do.
 	lacksThird func()
 }
@@ -57,7 +58,7 @@ func (p *part) page() evidence.Page {
 
 // third returns the claim of the member that is not among the two that agree, if it agrees with them.
 func (p *part) third() *frame.Claim {
-	signer := func(m *frame.Claim) charter.ID { return m.Signed().By.Seal.Server }
+	signer := func(m *frame.Claim) charter.ID { return m.Signer().Server }
 	for _, m := range p.claims {
 		if m == nil || !p.counts(m) || signer(m) == signer(p.agreed[0]) || signer(m) == signer(p.agreed[1]) {
 			continue
@@ -74,7 +75,7 @@ func (p *part) third() *frame.Claim {
 // Attack: a member hides a write behind a watermark, and seals that claim as another incarnation. The proof needs a vouch of the
 // same process, and that one has made none. Defence: its claim is as good as silence, so each lie that could be believed can be proven.
 func (p *part) counts(m *frame.Claim) bool {
-	return slices.Contains(p.epoch.Seats[:], m.Signed().By.Seal.Process)
+	return slices.Contains(p.epoch.Seats[:], m.Signer())
 }
 
 // manyShards is how many make a watermark cheaper than an entry in each.
@@ -184,6 +185,10 @@ func (r *round) tick(now time.Duration) {
 			again = append(again, p)
 		}
 		r.conclude(p, now)
+	}
+	if r.retreat != nil && slices.ContainsFunc(again, func(p *part) bool { return p.isOpen() && p.tries > 1 }) {
+		r.retreat()
+		return
 	}
 	r.goOn(again)
 }
@@ -387,5 +392,5 @@ func (r *round) noteSettled(p *part) {
 func (s *Session) dispute(e *epoch.Certified, m, rival *frame.Claim, at *evidence.Line, now time.Duration) {
 	claim, members := m.Signed().Claim, e.Seats.Servers()
 	s.peer(claim.By.Seal.Server).doubtedUntil = now + doubtFor
-	s.checks.Dispute(&frame.Dispute{Claim: claim, Line: *at}, rival.Signed().By.Seal.Server, members[:])
+	s.checks.Dispute(&frame.Dispute{Claim: claim, Line: *at}, rival.Signer().Server, members[:])
 }

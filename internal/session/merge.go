@@ -28,6 +28,8 @@ type merge struct {
 	limit, bytes int
 	hasReserved  bool                  // it gives even the records that imports write for themselves
 	stirred      func(revision uint64) // if set, its first round is quiet
+	retreat      func()                // that of its first round
+	lastSpan     uint64                // how far the last batch of changes went, or 0
 
 	query  reference.Query
 	unread []unread
@@ -67,18 +69,23 @@ func (m *merge) begin(q reference.Query, done func()) {
 		m.limit, m.bytes = max(2*MaxLimit, 2*shardLines*len(m.shards)), min(max(mergeBytes, shardBytes*len(m.shards)), watchBytes)
 		lines = max(MaxLimit/len(m.shards), shardLines)
 	}
-	parts := make([]*part, len(m.shards))
+	parts, growth := make([]*part, len(m.shards)), 1.0
+	if m.lastSpan != 0 {
+		growth = min(float64(q.Through-q.After)/float64(m.lastSpan), evidence.MaxLines)
+	}
 	for i, shard := range m.shards {
 		parts[i] = &part{Part: frame.Part{Shard: shard, Lines: min(lines, evidence.MaxLines)}}
 		if h := &m.s.shards[shard]; q.Changes { // a hot shard would otherwise cost every batch a second round
-			parts[i].Lines, h.changes = min(max(lines, shardLines+2*h.changes), evidence.MaxLines), 0
+			parts[i].Lines, h.changes = min(max(lines, shardLines+int(2*growth*float64(h.changes))), evidence.MaxLines), 0
 		}
 	}
-	m.ask(parts, m.stop, m.stirred)
+	first := m.newRound(parts, m.stop)
+	first.Quiet, first.stirred, first.retreat = m.stirred != nil, m.stirred, m.retreat
+	first.begin()
 }
 
-// ask shares a round's bytes out by the lines that its parts want.
-func (m *merge) ask(parts []*part, stop string, stirred func(uint64)) {
+// newRound shares a round's bytes out by the lines that its parts want.
+func (m *merge) newRound(parts []*part, stop string) *round {
 	lines := 1
 	for _, p := range parts {
 		lines += p.Lines
@@ -86,8 +93,7 @@ func (m *merge) ask(parts []*part, stop string, stirred func(uint64)) {
 	for _, p := range parts {
 		p.Detail, p.Bytes = m.detail, min(m.bytes/lines*p.Lines, frame.MaxPartBytes)
 	}
-	ask := frame.ClaimsAsk{Query: m.query, Stop: stop, Quiet: stirred != nil}
-	(&round{reading: m.reading, ClaimsAsk: ask, parts: parts, stirred: stirred, done: func() { m.take(parts) }}).begin()
+	return &round{reading: m.reading, ClaimsAsk: frame.ClaimsAsk{Query: m.query, Stop: stop}, parts: parts, done: func() { m.take(parts) }}
 }
 
 // gives reports whether a row belongs in the result.
@@ -220,7 +226,7 @@ func (m *merge) readOn() {
 		parts[i] = &part{Part: frame.Part{Shard: m.unread[i].shard, Start: m.unread[i].from, Lines: lines, Advances: i == 0}}
 	}
 	m.unread = m.unread[len(parts):]
-	m.ask(parts, stop, nil)
+	m.newRound(parts, stop).begin()
 }
 
 // likelyStop returns a position below which there are enough rows if each shard has one where it is unread, and how many shards are unread below that.
@@ -261,6 +267,7 @@ func (m *merge) listing(of Range) *Listing {
 
 func (m *merge) batch() *Batch {
 	b := &Batch{Through: m.query.Completed(m.stop), Changes: make([]Change, 0, len(m.rows)), reached: m.reached}
+	bytes := 0
 	for _, row := range m.rows {
 		if row.Record.Revision > b.Through { // another shard has brought a lower key of the stop's revision
 			break
@@ -269,7 +276,10 @@ func (m *merge) batch() *Batch {
 		if row.Previous != nil && row.Previous.Record.Exists() {
 			change.Previous = new(recordOf(row.Previous))
 		}
-		b.Changes = append(b.Changes, change)
+		b.Changes, bytes = append(b.Changes, change), bytes+row.Size()
+	}
+	if bytes > 0 {
+		b.room = max(fewestInStride, min(shardLines*len(m.shards), m.bytes*2/3*len(b.Changes)/bytes))
 	}
 	return b
 }

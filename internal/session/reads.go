@@ -103,4 +103,5 @@ type Batch struct {
 	Changes []Change
 
 	reached uint64 // as in a [reading]
+	room    int    // how many such changes a batch should have
 }

@@ -50,6 +50,8 @@ type passedKeys struct {
 const (
 	// mostSteps bounds a walk that finds nothing to take.
 	mostSteps = 16 << 10
+	// A walk takes fewestChanges however late it is. One that ends early costs the watcher's whole batch another round trip.
+	fewestChanges = 32
 	// The rows of between fewestTogether and about mostTogether versions are read together, which takes a third of the time.
 	fewestTogether, mostTogether = 4, 128
 )
@@ -89,7 +91,10 @@ func (w *walker) hasEnded() bool { return w.extract.End != "" || w.lacks || w.st
 func (w *walker) endAt(position string) { w.extract.End = cmp.Or(w.extract.End, position) }
 
 // checkEffort follows each group, and each row that is read by itself. So what has been read together is not wasted.
-func (w *walker) checkEffort() { w.isSpent = w.steps >= mostSteps || w.IsLate() }
+func (w *walker) checkEffort() {
+	isShort := w.Query.Changes && w.steps < fewestChanges
+	w.isSpent = w.steps >= mostSteps || !isShort && w.IsLate()
+}
 
 // groupSize returns how many versions may be gathered before the next ends their group.
 func (w *walker) groupSize() int {
