@@ -7,6 +7,7 @@ import (
 	"sync"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -58,7 +59,7 @@ func (s *Socket) ReadNow(b []byte) (int, error) {
 	s.leavePoller() // which a Write may have brought it back to
 	s.mu.Unlock()
 	t := transfer{trap: unix.SYS_RECVFROM, bytes: b}
-	switch isOpen := s.Control(func(fd int) { t.attempt(uintptr(fd)) }); {
+	switch isOpen := s.Control(func(fd int) { delayAcknowledgement(fd); t.attempt(uintptr(fd)) }); {
 	case !isOpen:
 		return 0, net.ErrClosed
 	case t.errno != 0:
@@ -67,6 +68,13 @@ func (s *Socket) ReadNow(b []byte) (int, error) {
 		return 0, io.EOF
 	}
 	return int(t.n), nil
+}
+
+// delayAcknowledgement has the kernel wait up to 40 ms for a frame in the other direction, before it acknowledges a small one in a packet of its own.
+// It still acknowledges every second one at once, so no sender is held up. The kernel forgets this whenever it has waited in vain.
+func delayAcknowledgement(fd int) {
+	var quick int32
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&quick)), unsafe.Sizeof(quick), 0) // only a hint
 }
 
 // WriteNow writes as much of b as the socket takes at once. It leaves errors for a Write to find.
