@@ -56,6 +56,7 @@ type files struct {
 
 	readers               handles
 	log, annex, survivors appender
+	usualBatch            int // a moving average of the bytes that are appended to the log at a time
 
 	mu  sync.Mutex
 	all map[uint32]file
@@ -177,7 +178,7 @@ const (
 	blockSize     = 4 << 10
 	maxSpareFiles = 4
 	// Zeros are written ahead for about zeroBatches more batches, up to maxZeros, since one sync waits
-	// for them all. After a batch above smallBatch they would cost the device more than they save.
+	// for them all. If batches are usually above smallBatch, zeros would cost the device more than they save.
 	zeroBatches = 16
 	maxZeros    = 128 << 10
 	smallBatch  = 16 << 10
@@ -199,11 +200,11 @@ func (f *files) appendToLog(at address, b []byte) error {
 	if f.holding != nil && f.holding() {
 		out = tuning.Holding(out)
 	}
-	if end <= file.size {
+	if f.usualBatch = (7*f.usualBatch + min(len(b), maxZeros)) / 8; end <= file.size {
 		return writeAndSync(out, at, b)
 	}
 	size := end
-	if len(b) <= smallBatch {
+	if max(len(b), f.usualBatch) <= smallBatch {
 		ahead := min(zeroBatches*int64(len(b)), maxZeros, f.full-end)
 		size += max(0, ahead) / blockSize * blockSize
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"time"
@@ -44,7 +45,8 @@ func (d *fileDisk) indexOptions(o Options) *pebble.Options {
 		MemTableStopWritesThreshold: 64,
 		L0StopWritesThreshold:       1000,
 		// Each flush has rows of every shard, so each compaction rewrites the whole of the next level. That one is therefore kept small.
-		L0CompactionThreshold: 12,
+		// The threshold varies, or servers that share a device and have equal loads would all compact at once.
+		L0CompactionThreshold: 8 + 2*rand.N(5),
 		LBaseMaxBytes:         16 << 20,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
