@@ -2,6 +2,7 @@ package frame
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -178,6 +179,9 @@ type Replies struct {
 type Reply struct {
 	Vouches *epoch.Vouches
 	Answers []Answer
+
+	// IsUnchecked is set by [DecodeByLink]. The sender then has the first seat, and nothing but the link shows that the vouch there is its own.
+	IsUnchecked bool
 }
 
 // An Answer is the result of one request, which it names by its digest.
@@ -226,7 +230,9 @@ func (f *Replies) read(r *wire.Reader, c *coder) {
 		p.Vouches = new(epoch.Vouches)
 		p.Vouches.Read(r, &c.seals)
 		if c.checkShard(r, p.Vouches[0].Shard); f.Strays == nil {
-			c.must(r, func() error { return f.check(c.checker, p.Vouches) })
+			if p.IsUnchecked = r.Err() == nil && c.linkBearsOut(p.Vouches); !p.IsUnchecked {
+				c.must(r, func() error { return f.check(c.checker, p.Vouches) })
+			}
 		}
 		p.Answers = wire.ReadList(r, reference.MaxRequests, func(a *Answer, r *wire.Reader) {
 			a.Encoded = r.Bytes(maxValue)
@@ -235,11 +241,29 @@ func (f *Replies) read(r *wire.Reader, c *coder) {
 				c.must(r, func() error { return a.open(p.Vouches.Agreed().Results) })
 			}
 		})
+		if p.IsUnchecked && slices.ContainsFunc(p.Answers, func(a Answer) bool { return !a.seemsGet() }) {
+			if p.IsUnchecked = false; r.Err() == nil && p.Vouches[0].Check(c.checker) != nil {
+				c.must(r, func() error { return f.check(c.checker, p.Vouches) })
+			}
+		}
 		if f.Strays == nil {
 			sound++
 		}
 	})
 	f.Replies = f.Replies[:min(sound, len(f.Replies))]
+}
+
+// linkBearsOut reports whether vouches are a receipt if the first is the sender's, as it says.
+// Beside a stand-in, two colluders could give a false result. Proving that takes their signatures.
+func (c *coder) linkBearsOut(v *epoch.Vouches) bool {
+	return c.byLink && v[0].By.Seal.Server == c.from && v[0].HasRun() && v[1].HasRun() && v[2].HasRun() &&
+		v.Agree() == nil && v[1].Check(c.checker) == nil && v[2].Check(c.checker) == nil
+}
+
+// seemsGet reports whether an answer has nothing of a write's or a transaction's. Only the caller knows for sure.
+func (a *Answer) seemsGet() bool {
+	p := &a.Result
+	return p.Status == reference.OK && !p.Changed() && p.Vote == nil
 }
 
 // check returns an error unless the vouches are a receipt, or some of them are genuine, and so may prove a lie.

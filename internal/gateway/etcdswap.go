@@ -50,7 +50,7 @@ func (s *swap) start(r *rpc) {
 		}
 	})
 	if hasRivals {
-		r.send(session.AtPresent(client.Op{Kind: client.Get, Key: s.write.Key}), func(got *client.Result, _ *Problem) {
+		r.send(session.AtPresent(client.Op{Kind: client.Get, Key: s.write.Key, NoReceipt: true}), func(got *client.Result, _ *Problem) {
 			s.got = got
 			s.arrive()
 		})

@@ -101,12 +101,16 @@ func (l *Loop) decode(sender *charter.Member, b []byte) frame.Frame {
 	return f
 }
 
-// CheckAnswers says whether the seals of [frame.Answers] are to be checked as they come, in batches. Otherwise the owner checks those that it needs.
+// CheckAnswers says whether a client has all seals on answers to gets checked as they come, in batches. Otherwise it checks those of their senders that it needs.
 func (l *Loop) CheckAnswers(all bool) { l.checksAnswers.Store(all) }
 
 func (l *Loop) decodeWith(c *charter.Checker, from charter.ID, b []byte) (frame.Frame, error) {
+	checksAll := l.checksAnswers.Load()
+	if !checksAll && l.self.Role == charter.Client {
+		return frame.DecodeByLink(c, from, b)
+	}
 	f, err := frame.Decode(c, from, b)
-	if answers, ok := f.(*frame.Answers); ok && l.checksAnswers.Load() {
+	if answers, ok := f.(*frame.Answers); ok && checksAll {
 		if err := answers.Check(c); err != nil {
 			return nil, err
 		}

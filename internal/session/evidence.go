@@ -78,7 +78,8 @@ func (s *Session) sample(vouches *epoch.Vouches, r *directRead, size int) {
 func (s *Session) sampleSeal(v *epoch.Vouches, now time.Duration) {
 	if s.watching.on && now >= s.sampleAt {
 		s.sampleAt = now + sampleEvery
-		head := v[0].By.Head(v[0].Vouch.Append(nil))
-		s.send(v[1+head.Seal.Number%2].By.Seal.Server, &frame.Sightings{Heads: []chain.Head{head}})
+		if head := v[0].By.Head(v[0].Vouch.Append(nil)); head.Check(s.checker) == nil {
+			s.send(v[1+head.Seal.Number%2].By.Seal.Server, &frame.Sightings{Heads: []chain.Head{head}})
+		}
 	}
 }
