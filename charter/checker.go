@@ -125,6 +125,13 @@ func (c *Checker) Signed(member ID, purpose keys.Purpose, digest wire.Hash, sig 
 	return true
 }
 
+// HasJustSeen reports whether a signature has just been found good, for anything. That shows only that [Checker.Signed] is likely to be quick.
+func (c *Checker) HasJustSeen(sig keys.Signature) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.recent[int(sig[0])%len(c.recent)].sig == sig
+}
+
 // A Signer signs as one member of one union.
 type Signer struct {
 	Member ID

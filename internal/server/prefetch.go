@@ -20,8 +20,8 @@ func prefetchGroup[T any](list []T, i int) []T {
 	return list[i:min(len(list), i+prefetchedTogether)]
 }
 
-// membersOf returns those that the server has for a group. The list is valid until the next call.
-func membersOf[T any](s *shards, group []T, shardOf func(*T) charter.Shard) []*member.Member {
+// prefetchShards is [member.Prefetch] for a group, which may be empty.
+func prefetchShards[T any](s *shards, group []T, shardOf func(*T) charter.Shard) {
 	for i := range group {
 		prefetch.Of(s.byShard[shardOf(&group[i])])
 	}
@@ -31,22 +31,16 @@ func membersOf[T any](s *shards, group []T, shardOf func(*T) charter.Shard) []*m
 			members = append(members, m)
 		}
 	}
-	return members
+	member.Prefetch(members)
 }
 
-func (n *Node) prefetchCalls(calls []frame.Call) {
-	if len(calls) > 0 {
-		member.Prefetch(membersOf(&n.shards, calls, func(q *frame.Call) charter.Shard { return q.Shard }))
-	}
+func shardOfCall(q *frame.Call) charter.Shard { return q.Shard }
+
+func shardOfReceipt(v **epoch.Vouches) charter.Shard { return (*v)[0].Shard }
+
+func shardOfStatement(s *epoch.Statement) charter.Shard {
+	shard, _ := (*s).Within()
+	return shard
 }
 
-func (n *Node) prefetchStatements(from charter.ID, said []epoch.Statement) {
-	if len(said) == 0 {
-		return
-	}
-	member.Prefetch(membersOf(&n.shards, said, func(s *epoch.Statement) charter.Shard {
-		shard, _ := (*s).Within()
-		return shard
-	}))
-	n.witness.Prefetch(from, said)
-}
+func numberOf(sh **shard) charter.Shard { return (*sh).number }

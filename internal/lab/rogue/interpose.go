@@ -127,11 +127,12 @@ func (r *Rogue) leadOne(follower int, o offer) {
 }
 
 func (o outbox) Say(to charter.ID, s epoch.Statement) {
-	switch s := s.(type) {
+	switch said := s.(type) {
 	case *epoch.Vouch:
-		o.r.seats[s.Shard].noteVouch(*s)
+		o.r.seats[said.Shard].noteVouch(*said)
+		s = new(*said) // a conduct may keep it
 	case *closing.Report:
-		o.r.seats[s.Shard].report = s
+		o.r.seats[said.Shard].report = said
 	}
 	if o.r.conduct.say != nil {
 		s = o.r.conduct.say(to, s)

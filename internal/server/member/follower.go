@@ -216,8 +216,8 @@ func (f *follower) ran(o *reference.Outcome) {
 
 func (f *follower) say(v *vouched) {
 	f.m.must(f.m.state == Open, "only an open member vouches")
-	own := v.own
-	f.m.srv.Out.Say(f.leader.ID, &own)
+	f.m.srv.vouch = v.own
+	f.m.srv.Out.Say(f.leader.ID, &f.m.srv.vouch)
 }
 
 // settle takes a receipt that the leader has passed on.

@@ -17,7 +17,16 @@ func (c *Copy) PrefetchRun() {
 	prefetch.Next(c.recent)
 	prefetch.First(c.pastEdits.list)
 	prefetch.Next(c.cached.rows)
+	prefetch.Last(c.open.versions)
 }
 
 // PrefetchValue does the same for [Copy.Value].
 func (c *Copy) PrefetchValue(r *reference.Record) { c.store.values.Prefetch(c.valueKey(r)) }
+
+// prefetchVersions is for one who is about to store the first of a list, and then the others.
+func prefetchVersions(list []*version) {
+	if len(list) > 2 {
+		prefetch.Of(list[2])
+		prefetch.Start(list[1].encoded)
+	}
+}

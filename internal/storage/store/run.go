@@ -212,9 +212,8 @@ func (c *Copy) noteChanges(row *entryRow, o *reference.Outcome) {
 }
 
 func (c *Copy) noteVersion(change *reference.Change, slot uint64, salt []byte, value disk.Hint) {
-	// The key is copied, or it would keep the entry's values in memory.
 	v := &version{
-		name: name{change.Record.Link(), bytes.Clone(change.Key), slot}, salt: [reference.SaltSize]byte(salt), encoded: change.Version,
+		name: name{change.Record.Link(), keyApart(change), slot}, salt: [reference.SaltSize]byte(salt), encoded: change.Version,
 		replaces: change.Old, highest: change.Record.Revision, isDelete: !change.Record.Exists(), valueHint: value,
 	}
 	c.deleted.note(v)
@@ -225,6 +224,14 @@ func (c *Copy) noteVersion(change *reference.Change, slot uint64, salt []byte, v
 		c.newVersions = map[wire.Hash]*version{}
 	}
 	c.newVersions[v.Hash], c.open.versions = v, append(c.open.versions, v)
+}
+
+// keyApart returns a change's key in memory that does not keep the entry's values.
+func keyApart(change *reference.Change) []byte {
+	if at := bytes.Index(change.Version, change.Key); at >= 0 {
+		return slices.Clip(change.Version[at : at+len(change.Key)])
+	}
+	return bytes.Clone(change.Key)
 }
 
 // undoAfter goes back to the newest checkpoint at or before an index.
@@ -277,7 +284,8 @@ func (c *Copy) storeFinalSegments() (cost int) {
 
 func (c *Copy) storeSegment(s *segment) {
 	replaced := replacements{copy: c, index: s.root.Index}
-	for _, v := range s.versions {
+	for i, v := range s.versions {
+		prefetchVersions(s.versions[i:])
 		c.writeRun(v)
 		slot := s.displaced[v.replaces.History].slot
 		if old := c.newVersions[v.replaces.History]; old != nil {
