@@ -6,6 +6,7 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/server/member"
 	"quayside.example/ledgerwatch/internal/storage/prefetch"
+	"quayside.example/ledgerwatch/reference"
 )
 
 // prefetchedTogether is about as many shards as the processor's nearest caches hold beside the work on them.
@@ -44,3 +45,15 @@ func shardOfStatement(s *epoch.Statement) charter.Shard {
 }
 
 func numberOf(sh **shard) charter.Shard { return (*sh).number }
+
+func shardOfSighting(s *frame.Sighting) charter.Shard { return shardOfStatement(&s.Said) }
+
+// prefetchEntries is for those that another processor has decoded.
+func prefetchEntries(group []*reference.Entry) {
+	for _, e := range group {
+		prefetch.Of(e)
+	}
+	for _, e := range group {
+		prefetch.Start(e.Requests)
+	}
+}

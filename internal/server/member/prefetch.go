@@ -37,6 +37,30 @@ func Prefetch(members []*Member) {
 			prefetch.Of(l.pending[0])
 		}
 	}
+	for _, m := range members {
+		if p := m.leader.nearlyDone(); p != nil {
+			prefetch.Of(p.outcome)
+			prefetch.Of(p.entry)
+			prefetch.First(p.callers)
+		}
+	}
+	for _, m := range members {
+		if p := m.leader.nearlyDone(); p != nil {
+			prefetch.Start(p.outcome.Results)
+			prefetch.Start(p.entry.Requests)
+		}
+	}
+}
+
+// nearlyDone returns the oldest entry if one more vouch may complete its receipt, or else nil. It may be called on nil.
+func (l *leader) nearlyDone() *pending {
+	if l == nil || len(l.pending) == 0 {
+		return nil
+	}
+	if p := l.pending[0]; p.has(0) && (p.has(1) || p.has(2)) || p.has(1) && p.has(2) {
+		return p
+	}
+	return nil
 }
 
 func (m *Member) prefetchRun() {

@@ -73,7 +73,10 @@ func (c *Copy) seekByKey(key []byte, from, through uint64) (revision, slot uint6
 
 // recentEntries are the last that a copy has run, oldest first. Witnesses are asked about those thousands of times in a second,
 // mostly after they have left the cache.
-type recentEntries []recentEntry
+type recentEntries struct {
+	list      []recentEntry
+	trimmedAt reference.Time // see [trimEvery]
+}
 
 type recentEntry struct {
 	reference.Point
@@ -81,22 +84,25 @@ type recentEntry struct {
 }
 
 func (r *recentEntries) note(o *reference.Outcome) {
-	*r = append(*r, recentEntry{o.Point, o.Clock})
-	for len(*r) > mostHolds || o.Clock.Sub((*r)[0].clock) > holdsFor {
-		*r = (*r)[1:]
+	if r.list = append(r.list, recentEntry{o.Point, o.Clock}); len(r.list) <= mostHolds && o.Clock.Sub(r.trimmedAt) < trimEvery {
+		return
+	}
+	r.trimmedAt = o.Clock
+	for len(r.list) > mostHolds || o.Clock.Sub(r.list[0].clock) > holdsFor {
+		r.list = r.list[1:]
 	}
 }
 
 // at returns the one with an index, or nil.
-func (r recentEntries) at(index uint64) *recentEntry {
-	if i, found := slices.BinarySearchFunc(r, index, func(e recentEntry, index uint64) int { return cmp.Compare(e.Index, index) }); found {
-		return &r[i]
+func (r *recentEntries) at(index uint64) *recentEntry {
+	if i, found := slices.BinarySearchFunc(r.list, index, func(e recentEntry, index uint64) int { return cmp.Compare(e.Index, index) }); found {
+		return &r.list[i]
 	}
 	return nil
 }
 
 // strideBackTo returns about how long before a version an entry has run.
-func (r recentEntries) strideBackTo(index uint64, from reference.Link) uint64 {
+func (r *recentEntries) strideBackTo(index uint64, from reference.Link) uint64 {
 	if e := r.at(index); e != nil && uint64(e.clock)+1 < from.Revision {
 		return from.Revision - uint64(e.clock) - 1
 	}

@@ -10,11 +10,15 @@ import (
 // A copy remembers an edit for editsFor by the shard's clock, and at most mostEdits of them. A client's doubt comes after a second or two.
 const editsFor, mostEdits = 3 * time.Second, 1 << 16
 
+// What has had its time is forgotten only so often, since to look at the oldest costs more than to note the newest.
+const trimEvery = 250 * time.Millisecond
+
 // pastEdits are the last that the open machine has made. They give a key's record at a recent entry with no read of the disk.
 // They go by the trie alone, so no version that a fill has brought bears on them.
 type pastEdits struct {
 	list      []pastEdit // oldest first
 	knownFrom uint64     // none is missing of any entry after this one
+	trimmedAt reference.Time
 }
 
 type pastEdit struct {
@@ -27,6 +31,10 @@ func (p *pastEdits) note(o *reference.Outcome) {
 	for _, edit := range o.Edits {
 		p.list = append(p.list, pastEdit{edit, o.Point.Index, o.Clock})
 	}
+	if len(p.list) <= mostEdits && o.Clock.Sub(p.trimmedAt) < trimEvery {
+		return
+	}
+	p.trimmedAt = o.Clock
 	for len(p.list) > mostEdits || len(p.list) > 0 && o.Clock.Sub(p.list[0].clock) > editsFor {
 		p.knownFrom, p.list[0] = p.list[0].index, pastEdit{}
 		p.list = p.list[1:]

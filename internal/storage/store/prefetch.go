@@ -13,9 +13,7 @@ func (c *Copy) PrefetchRun() {
 	prefetch.Of(c.machine)
 	prefetch.First(c.settlings)
 	prefetch.Last(c.settlings)
-	prefetch.First(c.recent)
-	prefetch.Next(c.recent)
-	prefetch.First(c.pastEdits.list)
+	prefetch.Next(c.recent.list)
 	prefetch.Next(c.cached.rows)
 	prefetch.Last(c.open.versions)
 }

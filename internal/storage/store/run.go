@@ -243,7 +243,7 @@ func (c *Copy) undoAfter(index uint64) {
 		c.closed = slices.Delete(c.closed, last, last+1)
 	}
 	c.ran, c.machine, c.open = c.newestRoot().Point, nil, segment{}
-	c.settlings, c.mostSettled, c.stocks, c.holds, c.recent = nil, 0, stocks{}, holds{}, nil
+	c.settlings, c.mostSettled, c.stocks, c.holds, c.recent = nil, 0, stocks{}, holds{}, recentEntries{}
 	c.deleted = deletedRuns{}
 }
 
