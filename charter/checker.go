@@ -29,6 +29,8 @@ type memory struct {
 	added int
 	// Nearly every signature that comes again does so within a batch or two. These are found with no hashing, in memory that the processor has at hand.
 	recent [64]signed
+	// Aside is for a program that remembers more of what it has checked. Nothing that an auditor runs reads it.
+	Aside atomic.Value
 }
 
 // signed is all that a signature's being good depends on.

@@ -153,7 +153,7 @@ func checkStep(c *charter.Checker, s *reference.Step) error {
 		return errors.New("a fence that its client has not signed")
 	}
 	for i := range s.Receipts {
-		if err := s.Receipts[i].Check(c, epoch.Notarize); err != nil && !errors.Is(err, epoch.ErrRetired) {
+		if err := s.Receipts[i].Check(c, notarize); err != nil && !errors.Is(err, epoch.ErrRetired) {
 			return err
 		}
 	}
