@@ -105,17 +105,15 @@ func stepBetween(last, now time.Time, round time.Duration, isServer bool) Step {
 	return s
 }
 
-// SetRound has most frames come together, in events with Sweep set. Each sweeper posts one at
+// SetRound has most frames come together, in events with Sweep set. The sweeper posts one at
 // every step, even if it is empty. With 0, frames come as they arrive.
 func (l *Loop) SetRound(round time.Duration) {
 	if was := l.round.Swap(int64(round)); was != 0 || round == 0 {
 		return
 	}
-	for _, b := range l.sweepers {
-		select {
-		case b.begun <- struct{}{}:
-		default:
-		}
+	select {
+	case l.sweeper.begun <- struct{}{}:
+	default:
 	}
 }
 
@@ -127,7 +125,7 @@ func (l *Loop) SweepForVouches() {
 	}
 	t := timetableOf(round)
 	if wait := untilNext(round, wall, t.vouchesAt); wait < untilNext(round, wall, t.server...) {
-		l.sweepers[0].alarm.Set(wait)
+		l.sweeper.alarm.Set(wait)
 	}
 }
 
@@ -146,7 +144,6 @@ func (b *sweeper) run() {
 		round, now := time.Duration(b.round.Load()), b.Wall()
 		if b.step = (Step{}); round != 0 {
 			b.step, last = stepBetween(last, now, round, b.isServer()), now
-			b.step.Sends = b.step.Sends && b.isFirst
 			b.alarm.Set(untilNext(round, now, timetableOf(round).steps(b.isServer())...)) // before the owner can ask for an earlier one
 		}
 		if b.step == (Step{}) {

@@ -1,6 +1,8 @@
 package loop
 
 import (
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -23,27 +25,15 @@ const (
 	keptOutFor = 10 * time.Second
 )
 
-// A client of a large union finds one or two signatures with each reply, as few replies share a
-// seal. That is more than one processor can check, so the firms are dealt to several sweepers.
-const serversEach, maxSweepers = 48, 4
-
-func sweepersFor(self *charter.Member, c *charter.Charter) int {
-	if self == nil || self.Role != charter.Client {
-		return 1
-	}
-	n := 1
-	for n < maxSweepers && n*serversEach <= len(c.Servers()) {
-		n *= 2
-	}
-	return n
-}
+// A client of a large union finds about two signatures with each reply, as few replies share a seal. That can be more than one
+// processor can check. So a batch of fullBatch is checked by another goroutine, while the sweep reads on. A larger one would be no cheaper.
+const fullBatch = 48
 
 type sweeper struct {
 	*Loop
-	conns   *transport.Sweeper
-	isFirst bool
-	alarm   *tuning.Alarm
-	begun   chan struct{} // signalled when rounds begin
+	conns *transport.Sweeper
+	alarm *tuning.Alarm
+	begun chan struct{} // signalled when rounds begin
 	// unrun has a token for each sweep that the owner has yet to run. A server's sweeps wait for
 	// it, so that its senders are held back. A client's may be one ahead, and overlap with its work.
 	unrun chan struct{}
@@ -54,6 +44,12 @@ type sweeper struct {
 	heard   []heard
 	spent   transport.PerFirm[spent]
 	keptOut map[charter.ID]time.Duration
+
+	// Other goroutines check the first few of these.
+	others    []*charter.Batch
+	handedOff int
+	checking  sync.WaitGroup
+	isSpoilt  atomic.Bool
 }
 
 type heard struct {
@@ -63,17 +59,16 @@ type heard struct {
 
 type spent struct{ bytes, signatures int }
 
-func (l *Loop) startSweeper(conns *transport.Sweeper) {
+func (l *Loop) startSweeper() {
 	ahead := 2
 	if l.isServer() {
 		ahead = 1
 	}
-	b := &sweeper{
-		Loop: l, conns: conns, isFirst: len(l.sweepers) == 0, begun: make(chan struct{}, 1), unrun: make(chan struct{}, ahead),
+	l.sweeper = &sweeper{
+		Loop: l, conns: l.net.Sweeper(), begun: make(chan struct{}, 1), unrun: make(chan struct{}, ahead),
 		alarm: tuning.NewAlarm(), batch: l.Checker.NewBatch(), keptOut: map[charter.ID]time.Duration{},
 	}
-	l.sweepers = append(l.sweepers, b)
-	l.jobs.Go(b.run)
+	l.jobs.Go(l.sweeper.run)
 }
 
 // take reports whether a frame could be given a place and be decoded, with no waiting and within its firm's part of the sweep.
@@ -95,7 +90,33 @@ func (b *sweeper) take(from transport.Peer, bytes []byte) bool {
 		return false
 	}
 	b.heard = append(b.heard, h)
+	if !b.isServer() && b.batch.Len() >= fullBatch {
+		b.handOff()
+	}
 	return true
+}
+
+// handOff has another goroutine check the batch, and begins an empty one.
+func (b *sweeper) handOff() {
+	if b.handedOff == len(b.others) {
+		b.others = append(b.others, b.Checker.NewBatch())
+	}
+	full := b.batch
+	b.batch, b.others[b.handedOff] = b.others[b.handedOff], full
+	b.handedOff++
+	b.checking.Go(func() {
+		if !full.Verify() {
+			b.isSpoilt.Store(true)
+		}
+	})
+}
+
+// verifyAll empties the sweep's batches, and reports whether all their signatures were good.
+func (b *sweeper) verifyAll() (good bool) {
+	good = b.batch.Verify()
+	b.checking.Wait()
+	b.handedOff = 0
+	return !b.isSpoilt.Swap(false) && good
 }
 
 // maySweep reports whether a frame is fit for a sweep. One that is not takes its connection away, and all replies behind it are then checked singly.
@@ -128,7 +149,7 @@ func (b *sweeper) decodeOnTrust(h *heard) frame.Frame {
 
 // deliver checks the signatures that take assumed, before anything is acted on.
 func (b *sweeper) deliver() {
-	good, events := b.batch.Verify(), make([]Event, 0, len(b.heard))
+	good, events := b.verifyAll(), make([]Event, 0, len(b.heard))
 	for i := range b.heard {
 		h := &b.heard[i]
 		if !good {

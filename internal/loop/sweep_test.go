@@ -1,11 +1,14 @@
 package loop
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/epoch"
+	"quayside.example/ledgerwatch/epoch/epochtest"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/reference"
@@ -53,10 +56,10 @@ func TestAForgeryInASweepIsDroppedAndSpoilsNothingElse(t *testing.T) {
 	}
 }
 
-// A client of a large union has several sweepers, and another goroutine writes its larger batches.
-func TestSeveralSweepersKeepEachServersFramesInOrder(t *testing.T) {
+// Another goroutine writes a client's larger batches.
+func TestSweepsKeepEachServersFramesInOrder(t *testing.T) {
 	const each, rounds = 5, 40
-	c, keys := chartertest.New(4, 2*serversEach, 2, 1)
+	c, keys := chartertest.New(4, 4, 2, 1)
 	open := opener(t, c, keys)
 	servers := c.Servers()[:4]
 	for _, id := range servers {
@@ -76,9 +79,6 @@ func TestSeveralSweepersKeepEachServersFramesInOrder(t *testing.T) {
 		}()
 	}
 	client := open(c.Clients()[0])
-	if len(client.sweepers) != maxSweepers {
-		t.Fatalf("the client has %d sweepers", len(client.sweepers))
-	}
 	next, deadline := map[charter.ID]uint64{}, time.After(time.Minute)
 	for round := range rounds {
 		client.SetRound(time.Duration(min(round%10, 1)) * time.Millisecond)
@@ -109,7 +109,7 @@ func TestSeveralSweepersKeepEachServersFramesInOrder(t *testing.T) {
 // A frame that a sweep leaves takes its connection with it, and the replies behind it are then checked singly.
 func TestAClientSweepsSmallFramesThatAreNotRoutineWithinTheirFirmsPlaces(t *testing.T) {
 	c, keys := chartertest.New(4, 4, 2, 1)
-	b := opener(t, c, keys)(c.Clients()[0]).sweepers[0] // which rests, as there are no rounds
+	b := opener(t, c, keys)(c.Clients()[0]).sweeper // which rests, as there are no rounds
 	from := transport.Peer{Member: c.Servers()[0]}
 	small, _ := frame.Encode(&frame.Judged{})
 	taken := 0
@@ -118,5 +118,34 @@ func TestAClientSweepsSmallFramesThatAreNotRoutineWithinTheirFirmsPlaces(t *test
 	}
 	if taken != placesEach {
 		t.Errorf("%d frames were taken, with %d places", taken, placesEach)
+	}
+}
+
+func TestAForgeryIsDroppedWhicheverGoroutineChecksIt(t *testing.T) {
+	const frames = fullBatch - 8 // of three seals each, so two batches are handed off, and the last is not
+	c, keys := chartertest.New(4, 4, 2, 1)
+	b := opener(t, c, keys)(c.Clients()[0]).sweeper
+	e, honest, index := epochtest.AtHome(c, 0, 1), c.Servers()[0], uint64(0)
+	for i, forgedAt := range []int{0, frames / 2, frames - 1} {
+		b.spent.Clear()
+		for at := range frames {
+			index++
+			v, from := epochtest.Vouches(c, &e, epoch.Vouch{Epoch: 1, Point: reference.Point{Index: index}, Results: wire.Hash{1}}), honest
+			if at == forgedAt {
+				v[1].By.Seal.Signature[40]++
+				from = c.Servers()[1+i]
+			}
+			if encoded, _ := frame.Encode(&frame.Finals{Vouches: []*epoch.Vouches{v}}); !b.take(transport.Peer{Member: from}, encoded) {
+				t.Fatalf("frame %d was not taken", at)
+			}
+		}
+		if b.handedOff != 2 {
+			t.Fatalf("%d batches were handed off", b.handedOff)
+		}
+		b.deliver()
+		events := (<-b.Events).events
+		if len(events) != frames-1 || slices.ContainsFunc(events, func(e Event) bool { return e.From.Member != honest }) {
+			t.Errorf("with a forgery at %d, %d frames of %d came", forgedAt, len(events), frames)
+		}
 	}
 }

@@ -49,7 +49,7 @@ func (c *churner) write(b []byte) {
 func TestASweepLeavesCostlyRecordsToTheirConnection(t *testing.T) {
 	u := newUnion(t)
 	server := u.start(s1)
-	defer server.sweepers[0].End()
+	defer server.sweeper.End()
 	var secrets strings.Builder
 	conn := u.start(c1).dial(t, server, func(c *tls.Config) { c.KeyLogWriter = &secrets })
 	if must(0, conn.Handshake()); conn.ConnectionState().CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
@@ -59,7 +59,7 @@ func TestASweepLeavesCostlyRecordsToTheirConnection(t *testing.T) {
 	c := churner{secret: must(hex.DecodeString(strings.Fields(line)[1]))}
 
 	sweep := func() {
-		server.sweepers[0].Sweep(everyPeer, func(Peer, []byte) bool {
+		server.sweeper.Sweep(everyPeer, func(Peer, []byte) bool {
 			t.Error("a sweep read the whole frame")
 			return false
 		}, func() {})
@@ -69,9 +69,9 @@ func TestASweepLeavesCostlyRecordsToTheirConnection(t *testing.T) {
 	must(conn.NetConn().Write(c.records))
 	next(t, server.got)
 	eventually(t, "the connection to be lent", func() bool {
-		server.sweepers[0].mu.Lock()
-		defer server.sweepers[0].mu.Unlock()
-		return len(server.sweepers[0].lent) == 1
+		server.sweeper.mu.Lock()
+		defer server.sweeper.mu.Unlock()
+		return len(server.sweeper.lent) == 1
 	})
 
 	frame := bytes.Repeat([]byte{7}, 2000)

@@ -19,10 +19,10 @@ func (n *node) sweepAll(t *testing.T, want func([]byte) bool) (sweeps, taken *at
 	t.Cleanup(func() { <-done })
 	go func() {
 		defer close(done)
-		defer n.sweepers[0].End()
+		defer n.sweeper.End()
 		for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
 			var heard []arrival
-			n.sweepers[0].Sweep(everyPeer, func(from Peer, frame []byte) bool {
+			n.sweeper.Sweep(everyPeer, func(from Peer, frame []byte) bool {
 				if !want(frame) {
 					return false
 				}
@@ -34,7 +34,7 @@ func (n *node) sweepAll(t *testing.T, want func([]byte) bool) (sweeps, taken *at
 				}
 			})
 			if taken.Add(int64(len(heard))); sweeps.Add(1)%100 == 0 {
-				n.sweepers[0].End()
+				n.sweeper.End()
 			}
 		}
 	}()
@@ -96,7 +96,7 @@ func TestASweepNeverWaitsForAPeer(t *testing.T) {
 func TestFramesBehindOneThatIsNotTakenWaitForNoFurtherSweep(t *testing.T) {
 	u := newUnion(t)
 	server := u.start(s1)
-	sweeper := server.sweepers[0]
+	sweeper := server.sweeper
 	defer sweeper.End()
 	conn := u.start(c1).dial(t, server)
 	offered := 0
@@ -124,11 +124,11 @@ func everyPeer(Peer) bool { return true }
 
 // lentTo returns a connection to a server that its sweeps read.
 func lentTo(t *testing.T, server, client *node) (conn *tls.Conn, sweep func() (heard int)) {
-	t.Cleanup(server.sweepers[0].End)
+	t.Cleanup(server.sweeper.End)
 	conn, taken := client.dial(t, server), 0
 	sweep = func() (heard int) {
 		hears := func(Peer) bool { heard++; return true }
-		server.sweepers[0].Sweep(hears, func(Peer, []byte) bool { taken++; return true }, func() {})
+		server.sweeper.Sweep(hears, func(Peer, []byte) bool { taken++; return true }, func() {})
 		return heard
 	}
 	eventually(t, "a frame to be swept", func() bool {
