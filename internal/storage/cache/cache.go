@@ -100,6 +100,9 @@ func (c *Cache[V]) Put(key Key, value V, size int, worth uint8) {
 	c.size += size
 }
 
+// Expect counts as a hit on an entry that is about to be used. Without one, a new entry of worth 1 may be the very next to go.
+func (c *Cache[V]) Expect(key Key) { c.Get(key) }
+
 // Remove forgets a key.
 func (c *Cache[V]) Remove(key Key) {
 	t := c.table(key)

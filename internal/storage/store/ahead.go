@@ -186,6 +186,7 @@ func (s *Store) EndReading(r *Reading, waited func(charter.Shard)) Ticket {
 			c.cachePath(&l.search, l.isWrite)
 			if l.value != nil {
 				c.cacheValue(&l.record, l.value)
+				s.values.Expect(c.valueKey(&l.record))
 			}
 		}
 		waited(l.shard)

@@ -92,6 +92,29 @@ func TestTheOwnerReadsNothingThatItHasExpected(t *testing.T) {
 	}
 }
 
+func TestFullCachesKeepWhatWasReadAheadUntilItIsUsed(t *testing.T) {
+	t.Parallel()
+	const keys, atOnce, cacheBytes = 6000, 60, 1 << 20
+	u := newTruth()
+	u.put(0, keys, 200)
+	_, d := u.coldServer(t)
+	s := u.serverOn(d, cacheBytes)
+	s.Records()
+	d.reads = 0
+	for first := 0; first < keys; first += atOnce {
+		for i := range atOnce {
+			s.Expect(new(u.client.Get(keyOf(first+i)).Request), true)
+		}
+		s.readAhead(func() {})
+		for i := range atOnce {
+			s.checkValue(t, must(s.Records().Lookup([]byte(keyOf(first+i)))))
+		}
+	}
+	if d.reads > 0 {
+		t.Errorf("the owner made %d reads", d.reads)
+	}
+}
+
 func TestReadingAheadBringsBackNothingOld(t *testing.T) {
 	t.Parallel()
 	const keys = 500

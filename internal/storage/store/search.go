@@ -109,5 +109,6 @@ func (c *Copy) cachePath(s *search, isDear bool) {
 	c.stale = staleHints{c.stale.nodes + s.stale.nodes, c.stale.records + s.stale.records}
 	for _, p := range s.read {
 		c.cacheNode(p.place, p.node, isDear)
+		c.store.nodes.Expect(c.cacheKey(p.place))
 	}
 }
