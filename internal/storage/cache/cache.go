@@ -88,8 +88,8 @@ func (c *Cache[V]) Put(key Key, value V, size int, worth uint8) {
 	if size += Overhead; size > c.limit/4 {
 		return
 	}
-	for i := key.hash() >> (64 - tableBits); c.size+size > c.limit; i++ {
-		c.size -= c.tables[i%(1<<tableBits)].evict()
+	for c.size+size > c.limit {
+		c.size -= c.fullest().evict()
 	}
 	t := c.table(key)
 	if t.count++; 4*t.count > 3*len(t.entries) {
@@ -98,6 +98,17 @@ func (c *Cache[V]) Put(key Key, value V, size int, worth uint8) {
 	i, _ := t.find(key)
 	t.entries[i] = entry[V]{key: key, size: int32(size), lives: worth - 1, worth: worth, value: value}
 	c.size += size
+}
+
+// fullest returns the table that is to give up an entry. By any blind choice their counts would drift apart, and the emptiest would keep nothing for long.
+func (c *Cache[V]) fullest() *table[V] {
+	most := &c.tables[0]
+	for i := range c.tables {
+		if c.tables[i].count > most.count {
+			most = &c.tables[i]
+		}
+	}
+	return most
 }
 
 // Expect counts as a hit on an entry that is about to be used. Without one, a new entry of worth 1 may be the very next to go.

@@ -41,3 +41,19 @@ func TestCacheAgainstMap(t *testing.T) {
 		}
 	})
 }
+
+// Entries of uneven sizes pass through for a long time, as the leaves of a trie that is larger than the cache do.
+func TestExpectedEntriesOutlastAQuarterOfTheCache(t *testing.T) {
+	const entries, meanSize = 2000, 4 * Overhead
+	c, random, lost := New[int](entries*(meanSize+Overhead)), rand.New(rand.NewPCG(1, 2)), 0
+	for i := range uint64(200 * entries) {
+		c.Put(Key{Number: i}, 0, random.IntN(2*meanSize), 1)
+		c.Expect(Key{Number: i})
+		if old := (Key{Number: i - min(i, entries/4)}); c.Get(old) == nil {
+			lost++
+		}
+	}
+	if lost > 4*entries { // one in fifty
+		t.Errorf("%d entries were gone too soon", lost)
+	}
+}
