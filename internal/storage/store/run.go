@@ -70,6 +70,7 @@ func (c *Copy) RunInto(spare *reference.Outcome) *reference.Outcome {
 		return nil
 	}
 	c.abandonFill()
+	c.lookAhead(row.Requests)
 	terms := c.machine.Charter()
 	o, err := c.machine.RunInto(spare, row.Entry)
 	if c.succeeded(err) && c.contradicts(o) {
