@@ -104,9 +104,16 @@ func (c *Copy) giveAddresses(s *segment, n *trie.Node) {
 }
 
 // sightings are the addresses of the records that were last looked up. Those who then ask for a value give only its record.
-type sightings struct{ byHash *[mostSightings]sighting }
+// A leader asks once the get has its receipt, by when the server may have looked up thousands of others.
+type sightings struct {
+	size   int
+	byHash []sighting
+}
 
-const mostSightings = 1 << 12
+// newSightings takes at most a twentieth of what the caches do, unless those are tiny.
+func newSightings(cacheBytes int) sightings {
+	return sightings{size: min(max(cacheBytes>>9, 1<<12), 1<<15)}
+}
 
 type sighting struct {
 	version uint64 // the start of its hash
@@ -119,10 +126,18 @@ func (s *sightings) note(version *wire.Hash, slot uint64, value disk.Hint) {
 		return
 	}
 	if s.byHash == nil { // most shadows need none
-		s.byHash = new([mostSightings]sighting)
+		s.byHash = make([]sighting, s.size)
 	}
 	id := binary.LittleEndian.Uint64(version[:])
-	s.byHash[id%mostSightings] = sighting{id, slot, value}
+	s.byHash[id%uint64(s.size)] = sighting{id, slot, value}
+}
+
+func (s *sightings) find(version *wire.Hash) address {
+	id := binary.LittleEndian.Uint64(version[:])
+	if i := id % uint64(s.size); s.byHash != nil && s.byHash[i].version == id {
+		return address{slot: s.byHash[i].slot, value: s.byHash[i].value}
+	}
+	return address{}
 }
 
 // noteSighting follows each look-up in the trie that finds an item.
@@ -138,11 +153,7 @@ func (c *Copy) addressOfValue(r *reference.Record) address {
 	if v := c.newVersions[r.History]; v != nil {
 		return v.address()
 	}
-	id, all := binary.LittleEndian.Uint64(r.History[:]), c.store.sightings.byHash
-	if all == nil || all[id%mostSightings].version != id {
-		return address{}
-	}
-	return address{slot: all[id%mostSightings].slot, value: all[id%mostSightings].value}
+	return c.store.sightings.find(&r.History)
 }
 
 // readVersion returns the encoding of the version that an item's record names, or nil.

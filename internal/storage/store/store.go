@@ -66,10 +66,11 @@ func Open(d disk.Disk, c *charter.Checker, cacheBytes int) (*Store, error) {
 func newStore(d disk.Disk, c *charter.Checker, cacheBytes int) *Store {
 	return &Store{
 		disk: d, checker: c, byShard: map[charter.Shard]*Copy{},
-		nodes:    cache.New[*trie.Node](cacheBytes / 16 * 9),
-		currents: cache.New[Current](cacheBytes / 16),
-		entries:  entryCache{limit: cacheBytes / 8},
-		values:   cache.New[cachedValue](cacheBytes / 4),
+		nodes:     cache.New[*trie.Node](cacheBytes / 16 * 9),
+		currents:  cache.New[Current](cacheBytes / 16),
+		entries:   entryCache{limit: cacheBytes / 8},
+		values:    cache.New[cachedValue](cacheBytes / 4),
+		sightings: newSightings(cacheBytes),
 	}
 }
 
