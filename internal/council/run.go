@@ -204,7 +204,7 @@ func (p *process) sendMessage(to charter.ID, message []byte) {
 
 func (p *process) Send(to transport.Peer, f frame.Frame) {
 	b, tally := frame.Encode(f)
-	p.net.Send(to, frame.Lane(f), b, tally)
+	p.net.Send(to, frame.Way(f), b, tally)
 }
 
 func (p *process) Now() time.Duration { return p.timer() }

@@ -60,6 +60,8 @@ type Decisions struct {
 
 func (*Decisions) kind() kind { return kindDecisions }
 
+func (f *Decisions) isAnswer() bool { return f.Polled }
+
 func (f *Decisions) size() int {
 	n := 512 + 512*len(f.Epochs)
 	for _, a := range f.Amendments {

@@ -42,6 +42,8 @@ type Time struct{ clock.Reply }
 
 func (*Time) kind() kind { return kindTime }
 
+func (*Time) isAnswer() bool { return true }
+
 func (f *Time) times() [3]*reference.Time {
 	return [...]*reference.Time{&f.Number, &f.Reserve, &f.Wall}
 }

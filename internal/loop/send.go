@@ -11,7 +11,7 @@ import (
 // Send encodes and sends a frame, from any goroutine.
 func (l *Loop) Send(to transport.Peer, f frame.Frame) {
 	b, tally := frame.Encode(l.readableBy(to, f))
-	l.net.Send(to, frame.Lane(f), b, tally)
+	l.net.Send(to, frame.Way(f), b, tally)
 }
 
 // readableBy returns a frame in the protocol of a peer that may not have been upgraded yet.
@@ -50,13 +50,13 @@ func (l *Loop) encode(frames []frame.Outgoing) *burst {
 		size := frame.Size(out.Frame)
 		bytes, tally := frame.Append(slices.Grow(buf[:0], size), l.readableBy(out.To, out.Frame))
 		if max(size, len(bytes)) <= len(buf) {
-			l.net.Add(&b.Burst, out.To, frame.Lane(out.Frame), bytes, tally)
+			l.net.Add(&b.Burst, out.To, frame.Way(out.Frame), bytes, tally)
 			buf = buf[len(bytes):]
 			continue
 		}
 		// Only its queue bounds what waits for a peer, so a burst holds no more than its buffer.
 		b.Flush()
-		l.net.Send(out.To, frame.Lane(out.Frame), bytes, tally)
+		l.net.Send(out.To, frame.Way(out.Frame), bytes, tally)
 		buf = b.buf[:]
 	}
 	return b

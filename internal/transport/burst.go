@@ -11,12 +11,17 @@ import (
 // without waiting. The zero value is empty.
 type Burst struct {
 	parts []part
-	index map[*queue]int
+	index map[way]int
+}
+
+type way struct {
+	queue  *queue
+	isBack bool
 }
 
 // A part is a burst's frames for one connection.
 type part struct {
-	queue    *queue
+	way
 	frames   []outgoing
 	bytes    int
 	toClient bool
@@ -28,20 +33,21 @@ const maxDirect = bufferSize / 2
 // Add is Send for a frame that leaves with the burst's Flush, which must follow. After
 // that the caller may use the frame's memory again.
 func (t *Transport) Add(b *Burst, to Peer, lane Lane, frame []byte, tally Tally) bool {
-	q := t.queueFor(to, lane, frame)
+	q := t.queueFor(to, lane&^Back, frame)
 	if q == nil {
 		return false
 	}
-	i, ok := b.index[q]
+	w := way{q, lane&Back != 0 && q.dialled.Load() != nil}
+	i, ok := b.index[w]
 	if !ok {
 		if i = len(b.parts); b.index == nil {
-			b.index = map[*queue]int{}
+			b.index = map[way]int{}
 		}
-		b.index[q], b.parts = i, slices.Grow(b.parts, 1)[:i+1] // with the list of an earlier burst
+		b.index[w], b.parts = i, slices.Grow(b.parts, 1)[:i+1] // with the list of an earlier burst
 	}
 	s := &b.parts[i]
 	s.toClient = t.charter().Is(to.Member, charter.Client)
-	s.queue, s.frames, s.bytes = q, append(s.frames, outgoing{frame, tally}), s.bytes+len(frame)+frameOverhead
+	s.way, s.frames, s.bytes = w, append(s.frames, outgoing{frame, tally}), s.bytes+len(frame)+frameOverhead
 	return true
 }
 
@@ -59,7 +65,7 @@ func (b *Burst) write(toClients bool) {
 		if s.queue == nil || s.toClient != toClients {
 			continue
 		}
-		if s.bytes > maxDirect || !s.queue.writeNow(s.frames) {
+		if isWritten := s.bytes <= maxDirect && (s.isBack && s.queue.writeBack(s.frames) || s.queue.writeNow(s.frames)); !isWritten {
 			for _, out := range s.frames {
 				s.queue.push(slices.Clone(out.frame), out.tally)
 			}

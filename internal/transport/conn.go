@@ -37,11 +37,12 @@ type conn struct {
 	end     context.CancelCauseFunc
 	used    atomic.Bool  // since the writer last looked
 	heardAt atomic.Int64 // when bytes of a frame last came, as a time.Duration since epoch
-	// sendOnly marks a server's connection to a server. It is read all the same,
+	// sendOnly marks a server's connection on which no answer may come. It is read all the same,
 	// to learn of its end before a frame is lost to it.
 	sendOnly  bool
+	back      backName  // of the connection that the same process would dial
 	dialledAt time.Time // zero if the peer has dialled
-	queue     *queue    // always empty on a server's connection from a server
+	queue     *queue    // always empty on one that a server has accepted from a server
 
 	// These belong to whoever reads: the connection's goroutine, or a sweep.
 	in      *bufio.Reader

@@ -72,9 +72,13 @@ func (t *Transport) identify(state tls.ConnectionState) (*charter.Member, Lane, 
 	return nil, 0, errors.New("the peer's key is not in the charter: check its key file")
 }
 
+func buildOf(state tls.ConnectionState) program.Build {
+	return program.Parse(state.PeerCertificates[0].Subject.CommonName)
+}
+
 // admit notes the build that a member has named in a finished handshake, and returns why it cannot work with this one, or nil.
 func (t *Transport) admit(member *charter.Member, state tls.ConnectionState) error {
-	build := program.Parse(state.PeerCertificates[0].Subject.CommonName)
+	build := buildOf(state)
 	err := t.cfg.Build.Admits(build, t.charter().Rules())
 	if t.builds.Store(member.ID, build); err != nil {
 		t.logRefusal(member, err)

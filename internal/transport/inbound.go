@@ -33,6 +33,7 @@ var (
 type inbound struct {
 	handshakes [maxHandshakes]atomic.Pointer[socket] // by connection number, round and round
 	replies    sync.Map                              // a client's Peer to its *queue
+	backs      sync.Map                              // a backName to its *queue
 
 	mu      sync.Mutex
 	callers map[charter.ID]*caller
@@ -158,7 +159,7 @@ func (t *Transport) serveServer(c *conn, from *caller, number uint64) error {
 		return errReplaced
 	}
 	defer t.inbound.vacate(s, number)
-	c.queue = new(queue)
+	c.queue = newQueue(new(account)) // nothing is pushed to it
 	c.keepBeating(c.queue)
 	for lane := range lanes {
 		if l := t.link(c.peer.Member, lane); l != nil {
@@ -167,7 +168,7 @@ func (t *Transport) serveServer(c *conn, from *caller, number uint64) error {
 	}
 	select {
 	case s.reading <- struct{}{}:
-		c.end(c.read())
+		c.end(c.readAndAnswer())
 		<-s.reading
 	case <-c.ctx.Done():
 	}
@@ -176,7 +177,7 @@ func (t *Transport) serveServer(c *conn, from *caller, number uint64) error {
 
 // occupy gives a connection a slot and ends the one that had it. It returns nil if its process has made a newer one.
 func (in *inbound) occupy(c *conn, from *caller, number uint64) *slot {
-	process := string(c.tls.ConnectionState().PeerCertificates[0].SerialNumber.Bytes())
+	process := processOf(c.tls.ConnectionState())
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	s := from.slotFor(c.lane, process)

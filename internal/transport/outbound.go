@@ -149,7 +149,6 @@ func (l *link) attempt() (lasted time.Duration, why error) {
 	context.AfterFunc(ctx, func() { _ = s.Close() })
 	c := &conn{t: t, peer: Peer{Member: l.to.ID}, lane: l.lane, account: &t.accountsOf(l.to).receiving, socket: s, ctx: ctx, end: end}
 	c.tls = tls.Client(c.socket, t.tlsConfig([]string{t.protocols()[l.lane]}, l.to))
-	c.sendOnly = listens(t.self)
 	handshaking, cancel := context.WithTimeout(ctx, t.timing.handshake)
 	defer cancel()
 	if err := c.tls.HandshakeContext(handshaking); err != nil {
@@ -166,6 +165,11 @@ func (l *link) attempt() (lasted time.Duration, why error) {
 		idle = t.timing.bulkIdle
 	} else if listens(t.self) {
 		idle = t.timing.fastIdle
+	}
+	if c.sendOnly = listens(t.self) && !c.carriesBack(); listens(t.self) && !c.sendOnly {
+		c.back = c.backName()
+		l.queue.dialled.Store(c)
+		defer l.queue.dialled.Store(nil)
 	}
 	c.dialledAt = time.Now()
 	c.endOnSilence()

@@ -1,6 +1,9 @@
 package transport
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 const (
 	maxQueued = 64 << 20 // bytes that may wait for one connection
@@ -18,7 +21,8 @@ type outgoing struct {
 
 // A queue holds the frames that wait for one connection. Any goroutine may push.
 type queue struct {
-	wake chan struct{} // signalled when the queue stops being empty
+	wake    chan struct{}        // signalled when the queue stops being empty
+	dialled atomic.Pointer[conn] // a server's open connection to another, if answers may go back between those two
 
 	// Whoever takes frames and writes them holds writing.
 	writing sync.Mutex
