@@ -31,7 +31,7 @@ func TestAServerRunsOnOneProcessorOnlyWhileThatIsEnough(t *testing.T) {
 		{"a little more work", doing{batching: true, processor: 0.4, syncing: 0.35}, time.Minute, 1, true},
 		{"a surge", doing{batching: true, processor: 1}, 2 * needEvery, 4, false},
 		{"the same little more", doing{batching: true, processor: 0.4, syncing: 0.35}, time.Minute, 4, false},
-		{"much work on a quick disk", doing{batching: true, processor: 0.5}, time.Minute, 4, false},
+		{"much work on a quick disk", doing{batching: true, processor: 0.55}, time.Minute, 4, false},
 		{"light again", light, lightFor + needEvery, 1, true},
 		{"a slow disk", doing{batching: true, processor: 0.1, syncing: 0.9}, 2 * needEvery, 4, false},
 		{"light again", light, lightFor + needEvery, 1, true},
