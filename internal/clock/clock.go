@@ -22,10 +22,11 @@ import (
 // Span is how far ahead a reserve is set, and the widest interval that gives a latest.
 const Span = 2 * time.Second
 
-// How often a reader polls while it has a latest. Without one, all poll as gateways do.
+// How often a reader polls while it has a latest. Without one, all poll as gateways do, unless replies are slow: more polls would make those slower.
 const (
 	GatewayPace = 100 * time.Millisecond
 	ServerPace  = 240 * time.Millisecond // a server polls at its next tick, and so four times a second
+	latePace    = 490 * time.Millisecond // while replies come too late to give a latest
 )
 
 // renewAfter is how much of its promise a councillor uses before it renews it. It looks at each poll, so 1.8 s or more are always left.

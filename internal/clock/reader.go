@@ -20,6 +20,7 @@ type Reader struct {
 	bounds  []bounds       // in the list's order
 	passed  reference.Time // an earliest that it has had
 	heardAt time.Duration  // a quorum has replied since then
+	took    time.Duration  // by the newest replies of a quorum
 
 	asked      Ask // the last poll
 	isDemanded bool
@@ -53,6 +54,10 @@ func (r *Reader) NextPoll(now time.Duration) time.Duration {
 		return now
 	case r.isDemanded:
 		return r.asked.Sent + DemandPace
+	case r.took > Span:
+		return r.asked.Sent + latePace
+	case r.took > ServerPace:
+		return r.asked.Sent + ServerPace
 	}
 	if _, lasts := r.Latest(max(now, r.asked.Sent+r.pace)); lasts {
 		return r.asked.Sent + r.pace
@@ -83,11 +88,13 @@ func (r *Reader) Hear(now time.Duration, from charter.ID, reply Reply) {
 		return
 	}
 	r.bounds[i].add(sample{reply, now})
-	received := make([]reference.Time, 0, usualFirms)
+	received, took := make([]reference.Time, 0, usualFirms), make([]reference.Time, 0, usualFirms)
 	for i := range r.bounds {
-		received = append(received, reference.Time(r.bounds[i].newest.received))
+		s := &r.bounds[i].newest
+		received, took = append(received, reference.Time(s.received)), append(took, reference.Time(s.received-s.Ask.Sent))
 	}
-	r.heardAt = time.Duration(r.list.below(received))
+	quorumTook, _ := r.list.above(took)
+	r.heardAt, r.took = time.Duration(r.list.below(received)), time.Duration(quorumTook)
 }
 
 // Silence returns for how long no quorum has replied. Replies that are slow but keep coming make none.

@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter/chartertest"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/reference"
 )
 
 // Replies that come too late to give the time are a sign of a full network, to which more polls only add.
 func TestLateRepliesBringNoMorePolls(t *testing.T) {
-	knownbug.Open(t, "late replies bring more polls", "polls, against")
 	c, _ := chartertest.New(4, 4, 1, 1)
 	pollsWith := func(roundTrip time.Duration) int {
 		r, polls := NewReader(c, ServerPace, 1), 0
