@@ -40,12 +40,20 @@ func (c *Copy) noteFinished(proposals []uint64) {
 		if _, isNew := c.open.prepared[proposal]; isNew {
 			delete(c.open.prepared, proposal)
 		} else {
+			delete(c.stillPrepared, proposal)
 			c.open.garbage.keys = append(c.open.garbage.keys, bytes.Clone(c.key(rowHeld, proposal)))
 		}
 	}
 }
 
+// storePrepared also keeps them in memory until well after their deadlines. The busier a shard is, the more of its transactions outlast
+// their segments. To read each again for each of its values would make it busier still.
 func (c *Copy) storePrepared(s *segment) {
+	if c.stillPrepared == nil && len(s.prepared) > 0 {
+		c.stillPrepared = map[uint64]prepared{}
+	}
+	maps.Copy(c.stillPrepared, s.prepared)
+	maps.DeleteFunc(c.stillPrepared, func(_ uint64, p prepared) bool { return s.root.clock.Sub(p.Txn.Deadline) > reference.MaxLife })
 	for _, proposal := range slices.Sorted(maps.Keys(s.prepared)) {
 		p := s.prepared[proposal]
 		c.set(rowHeld, proposal, append(p.Txn.Append(nil), p.beside...))
@@ -61,6 +69,9 @@ func (c *Copy) prepared(proposal uint64) prepared {
 		if p, ok := s.prepared[proposal]; ok {
 			return p
 		}
+	}
+	if p, ok := c.stillPrepared[proposal]; ok {
+		return p
 	}
 	return c.parsePrepared(c.get(rowHeld, proposal))
 }

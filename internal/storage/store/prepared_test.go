@@ -60,6 +60,32 @@ func TestAPreparedTransactionOutlivesItsEntry(t *testing.T) {
 	}
 }
 
+func TestATransactionIsNotReadAgainUntilItIsOverdue(t *testing.T) {
+	t.Parallel()
+	c, _ := chartertest.New(4, 4, 1, 2)
+	union := evidencetest.NewUnion(c)
+	other := reference.Action{Op: reference.Get, Key: []byte(referencetest.Key(c, 1, "other"))}
+	for i := range 2 * (16 << 20) / reference.MaxValue { // which fill two segments
+		put := union.Put(referencetest.Key(c, 0, keyOf(i)), strings.Repeat("v", reference.MaxValue-i))
+		union.Prepare(union.Sign("c1", reference.Txn{Actions: []reference.Action{put, other}}), 0)
+	}
+	u := truthOf(union)
+	u.takeIn(union)
+	s := u.newServer().follow(u.last())
+	first := s.Records().Unfinished()[0].Proposal
+	isInMemory := func() bool {
+		once, again := s.Txn(first), s.Txn(first)
+		return once == again
+	}
+	if !isInMemory() {
+		t.Error("it is decoded each time")
+	}
+	u.passCheckpoint(union)
+	if s.follow(u.last()); isInMemory() {
+		t.Error("it stays in memory for ever")
+	}
+}
+
 // H1401.
 func TestAShadowThatLacksAPreparedTransactionSaysSo(t *testing.T) {
 	t.Parallel()
@@ -92,6 +118,10 @@ func truthOf(union *evidencetest.Union) *truth {
 func (u *truth) passCheckpoint(union *evidencetest.Union) {
 	union.Wait(time.Minute)
 	union.Wait(time.Minute)
+	u.takeIn(union)
+}
+
+func (u *truth) takeIn(union *evidencetest.Union) {
 	for _, o := range union.Shards[0].Outcomes[u.last():] {
 		u.now, u.entries, u.outcomes = o.Clock, append(u.entries, union.Shards[0].Find(o.Point)), append(u.outcomes, o)
 	}

@@ -39,6 +39,9 @@ type running struct {
 	newNodes    map[uint64]*trie.Node      // of those segments, by place
 	newVersions map[wire.Hash]*version     // of those segments
 	newValues   map[uint64]reference.Value // of their versions that transactions left, by slot
+
+	// stillPrepared are those of the stored segments that are likely to finish soon, by proposal.
+	stillPrepared map[uint64]prepared
 }
 
 // A segment is what the entries from one checkpoint to the next have changed.
