@@ -174,10 +174,17 @@ func (s *standing) ground(i int, lineup policy.Lineup, now time.Duration) string
 	return ""
 }
 
-// isNeededFirst reports whether a member is needed to replace one in a later seat, which stutters. To complain of both would leave no pair to close the epoch.
+// isNeededFirst reports whether a member is needed to replace another: one that is worse than slow, or one in a later seat which stutters.
+// To complain of both would leave no pair to close the epoch.
 func (s *standing) isNeededFirst(p *place) bool {
 	seats := &s.m.epoch.Seats
-	return seats.Has(p.id) && slices.ContainsFunc(s.places, func(q *place) bool { return seats.Of(q.id) > seats.Of(p.id) && q.peer != nil && q.peer.Stutters() })
+	goesFirst := func(q *place) bool {
+		if q == p || q.peer == nil || !seats.Has(q.id) {
+			return false
+		}
+		return q.ground != "" && !slices.Contains(slowness, q.ground) || seats.Of(q.id) > seats.Of(p.id) && q.peer.Stutters()
+	}
+	return seats.Has(p.id) && slices.ContainsFunc(s.places, goesFirst)
 }
 
 // areAllAsSlow reports whether each server that could take a member's seat has just lost it for much the same lag. They would only take turns.
@@ -237,6 +244,8 @@ func (s *standing) groundAgainstLeader(lineup policy.Lineup, serves bool, now ti
 	case f == nil:
 	case len(f.forwarded) > 0 && s.isLate(p, max(f.forwarded[0].at, s.excusedAt), now, 2, 0):
 		return noAnswer
+	case hasTime && f.clockLag > 0 && m.srv.Latest().Sub(f.time) > clockLag/2 && s.isAccused(lineup.Leader, now): // as a follower it would stop the next epoch too
+		return "it leaves the shard's clock behind too"
 	case !serves || s.excusedAt == now:
 	case s.atFault.isRunning && now-s.atFault.since > policy.ConcedeAfter: // a leader that pauses too cannot see it
 		return "it keeps this server, which keeps pausing"
