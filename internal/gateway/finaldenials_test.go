@@ -2,11 +2,13 @@ package gateway_test
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
 // lateAfterAGrant has some copies of a write denied behind a proxy, gives its firm every right, and then delivers a copy.
@@ -39,6 +41,27 @@ func TestALateCopyOfADeniedPaymentPaysNothing(t *testing.T) {
 func TestALateCopyOfADeniedPutPutsNothing(t *testing.T) {
 	t.Parallel()
 	lateAfterAGrant(t, func(*charter.Draft) {}, 2, "pay/", "PUT", "/v1/kv/pay/1", "x")
+}
+
+func TestUnderRules5ALateCopyOfADeniedPutPutsNothing(t *testing.T) {
+	knownbug.Open(t, "a late copy after a denial under rules 5", "the late copy gets 200")
+	lateAfterAGrant(t, underFifthRules, 2, "pay/", "PUT", "/v1/kv/pay/1", "x")
+}
+
+func TestALateCopyOfAPutThatAPolicyDeniedPutsNothing(t *testing.T) {
+	knownbug.Open(t, "a late copy after a policy's denial", "got 200")
+	u, g := serving(t, 1)
+	reader := newProgram(t, u, `"read": ["other/"]`)
+	request := must(http.NewRequestWithContext(t.Context(), "PUT", "https://"+reader.HTTPAddress()+"/v1/kv/pay/1", strings.NewReader("x")))
+	request.Header.Set("Ledgerwatch-Request-Id", "one")
+	got, err := reader.web.RoundTrip(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got.Body.Close(); got.StatusCode != 403 {
+		t.Fatalf("the first copy has the status %d", got.StatusCode)
+	}
+	door{t, g}.want(403, "PUT", "/v1/kv/pay/1", "x", "Ledgerwatch-Request-Id", "one") // a gateway whose policy allows it
 }
 
 // atQuota returns a door whose firm has used up its quota on the union's one shard.

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -252,6 +253,49 @@ func TestUnderRules5AnOvertakenCopyOfABatchPaysWhatIsLeft(t *testing.T) {
 	late()
 	finish(held, ended)
 	d.holds("acct/a", "97")
+}
+
+// Payments with different floors share no transaction, so the first copy uses many turns before it dies.
+func TestUnderRules5ALateCopyOfALongBatchSoonFindsItsTurn(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1, underFifthRules)
+	d, c := door{t, g}, u.Client("c5")
+	d.openTheDay()
+	const all, paidFirst = 40, 21
+	transfers := make([]client.Transfer, all)
+	for i := range transfers {
+		transfers[i] = client.Transfer{Record: fmt.Sprint("pay/", i), From: "acct/a", To: "acct/b", Amount: 1, Floor: int64(i % 2)}
+	}
+	send := func(most int64) (calls int64) {
+		var sent, others atomic.Int64
+		ended := make(chan []batching.Outcome, 1)
+		batching.Door{
+			Name: "one", Self: u.Charter.Named("c5").ID, Charter: c.Charter, Now: time.Now,
+			Probe: func(_ []byte, done func(error)) { done(nil) },
+			Get: func(get client.Op, done func(*client.Result, error)) {
+				others.Add(1)
+				c.Start(get, time.Minute, done)
+			},
+			Claim: func(txn client.Txn, done func(*client.TxnResult, error)) {
+				others.Add(1)
+				c.StartTxn(txn, time.Minute, done)
+			},
+			Transact: func(txn client.Txn, done func(*client.TxnResult, error)) {
+				if sent.Add(1) > most {
+					done(nil, client.ErrRefused)
+				} else {
+					c.StartTxn(txn, time.Minute, done)
+				}
+			},
+		}.Start(transfers, func(outcomes []batching.Outcome) { ended <- outcomes })
+		<-ended
+		return others.Load()
+	}
+	send(paidFirst)
+	if calls := send(1 + all - paidFirst); calls > 4*all {
+		t.Errorf("the repeat takes %d gets and claims", calls)
+	}
+	d.holds("acct/a", "60")
 }
 
 // No key below the accounts may be named, so the copies cannot take turns.

@@ -22,6 +22,10 @@ Rules 5 store that key with a transaction's lowest key, which differs between sp
 **Cost.** Under rules 5, each transaction of a named batch has one more comparison, and a later copy one more claim. In a union that began under rules 5, a later copy takes turns under rules 6 too, since the first may have been held across the switch.
 A firm may name no anchor if the union shuts all keys by default and grants accounts one by one. Its later copies then say `unknown` for what is unpaid, and the caller needs a new idempotency key.
 
+**A bug in that mend,** which a second independent test found (`repeat-of-a-long-batch-never-ends`). A later copy tried each used number in turn, and read all its open records after each. So once a batch of 1,024 had outlasted one time-out, its repeats never reached a free number: 38 were paid, for good.
+A copy now finds the first free number by doubling and halving, with claims that store nothing, and then looks once (`TestUnderRules5ALateCopyOfALongBatchSoonFindsItsTurn`).
+It so no longer meets an earlier transaction with the same text, but for the first. That had stopped some repeats after a restore had lost their records, which rules 5 do not promise.
+
 **Not covered.** The other order across the switch: the first copy begins under rules 6, and a later one's gateway has yet to hear of them. That was reasoned, and not tried. It lasts while the amendment spreads.
 
 **Afterwards.** The same load paid nothing twice in three runs of 20 s, of 347, 356 and 334 calls.

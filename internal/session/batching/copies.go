@@ -322,8 +322,12 @@ func (p *payer) recallPaid(b batch) {
 
 // refuse ends a copy that has sent no payment.
 func (p *payer) refuse(why error) {
-	p.all.fail(fmt.Errorf("%w (no payment was sent, as a step before them failed: %s)", session.ErrRefused, why.Error()))
+	p.all.fail(unsent(why))
 	p.done()
+}
+
+func unsent(why error) error {
+	return fmt.Errorf("%w (the payment was not sent, as a step before it failed: %s)", session.ErrRefused, why.Error())
 }
 
 func isBeyondEveryCopy(err error) bool {

@@ -33,6 +33,8 @@ func (p *payer) takeTurns() {
 	mayName := func(right charter.Right) bool { return p.Charter().May(p.Self, right, usable[0]) }
 	if len(usable) > 0 && slices.ContainsFunc([]charter.Right{charter.Read, charter.Create, charter.Credit}, mayName) {
 		p.turns.anchor = usable[0]
+	} else if p.Charter().Rules() >= charter.SixthRules {
+		p.turns.areTaken = false
 	}
 }
 
@@ -61,8 +63,36 @@ func (p *payer) inTurn(txn session.Txn) session.Txn {
 		always := session.Compare{Key: p.turns.anchor, Target: reference.FieldRevision, Relation: reference.NotEqual, Number: -1}
 		txn.If = append(txn.If, always)
 	}
-	txn.IdempotencyKey = p.name(fmt.Sprintf("turn %d %q", p.turns.next, p.all[0].transfer.From))
+	txn.IdempotencyKey = p.turnName(p.turns.next)
 	return session.Tentative(txn)
+}
+
+func (p *payer) turnName(number int) string {
+	return p.name(fmt.Sprintf("turn %d %q", number, p.all[0].transfer.From))
+}
+
+// seekTurn goes on to the first number that is free, without using it. Those below next are used, and free is not, or is 0 if none is known.
+// It doubles its stride and then halves it, as to try each number would take longer than the earlier copies took to use them.
+func (p *payer) seekTurn(stride, free int, done func(error)) {
+	if p.turns.anchor == nil || free == p.turns.next {
+		done(nil)
+		return
+	}
+	number := p.turns.next + stride - 1
+	if free != 0 {
+		number = (p.turns.next + free) / 2
+	}
+	p.Claim(session.Tentative(session.Claim(p.turns.anchor, p.turnName(number), []byte("look"))), func(_ *session.TxnResult, err error) {
+		switch {
+		case errors.Is(err, session.ErrReused):
+			p.turns.next = number + 1
+			p.seekTurn(2*stride, free, done)
+		case err == nil:
+			p.seekTurn(stride, number, done)
+		default:
+			done(err)
+		}
+	})
 }
 
 // transact sends the transaction of some transfers, which are no longer in the queue. If another has had its turn, it begins again with all that are left.
@@ -78,6 +108,13 @@ func (p *payer) transact(b batch, txn session.Txn, done func(*session.TxnResult,
 		}
 		left := slices.Concat(b, slices.Concat(p.queue...))
 		p.queue, p.mustLook = nil, true
-		p.pay(left)
+		p.seekTurn(1, 0, func(err error) {
+			if err != nil {
+				left.fail(unsent(err))
+				p.sendNext()
+			} else {
+				p.pay(left)
+			}
+		})
 	})
 }
