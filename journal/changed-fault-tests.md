@@ -153,15 +153,19 @@ To have today's two liars lie in every claim ended in a refused listing at seed 
 
 ## After that reading
 
-`TestAKeptDiskIsNotDatedByALaterStart` was marked, and checked a manifest's date. [The mend](bugs/bug-restarted-kept-disk-reuses-revisions.md) leaves that date late, and no longer depends on it. So the test now checks the successor's start, after the same stops and starts and with the time an hour ahead. It fails without the stored lead. Nobody else has checked it.
+`TestAKeptDiskIsNotDatedByALaterStart` was marked, and checked a manifest's date. [The mend](bugs/bug-restarted-kept-disk-reuses-revisions.md) leaves that date late, and no longer depends on it. So the test now checks the successor's start, after the same stops and starts and with the time an hour ahead. It fails without the stored lead.
+*Second reading: as strict.* The old text judged a date, which was only a means. The new one judges the outcome, and with the stored lead ignored it fails, by 7 s. The case that the mend leaves has a marked twin.
 
-**`TestAShardWithoutTheTimeServesGetsButGivesNoOldHeader`** lost only the councillors' direct replies. At seed 1 the servers then got the time through each other, and rightly gave a fresh header. It now loses those replies too. No second reader has checked that.
+**`TestAShardWithoutTheTimeServesGetsButGivesNoOldHeader`** lost only the councillors' direct replies. At seed 1 the servers then got the time through each other, and rightly gave a fresh header. It now loses those replies too.
+*Second reading: as strict, and the old text was wrong.* It fails at 17 seeds of 20 on today's code. The new one also loses the councillors' replies to each other, which might have left the client without the time, and the get failing for that reason.
+It does not: with the client changed to take an old header, the test fails at all 20 seeds, whether or not only the servers lose the replies.
 
-**CI plays eight rogues' unions at once on 32 cores, and not 32.** With one core each, and gets that now wait for syncs, over half of their calls took over 250 ms, and several unions failed calls at their 10 s. No test's limit, load or seed has changed, but the machine is less crowded than it was. No second reader has checked that.
+**CI plays eight rogues' unions at once on 32 cores, and not 32.** With one core each, and gets that now wait for syncs, over half of their calls took over 250 ms, and several unions failed calls at their 10 s. No test's limit, load or seed has changed, but the machine is less crowded than it was.
+*Second reading: it demands less in effect, and hid a real weakness.* Every rogue is still played, and judged by the same limits. But the crowded disk was a fault that nothing else played beside a rogue, and [one of those failures had causes in the product](bugs/bug-timeless-rogue-stalls-a-shard-for-ten-seconds.md).
+The change can stay, as how crowded a machine is makes a poor test. `TestFollowersWhoseDisksStallStillReplaceALeaderWithoutTheTime` now plays slow disks on purpose, for that one rogue. The other failures of those runs were not traced.
 
-**`TestALateCopyOfAPutThatAPolicyDeniedPutsNothing` and `TestUnderRules5ALateCopyOfADeniedPutPutsNothing`** were marked, and called a gateway with no proxy before it. [The mend](bugs/bug-late-copy-after-a-denial.md) is in nginx's configuration, so both would still fail.
-`TestToolsNginxCallsNoWriteDeniedThatALateCopyMayMake` replaces them, with real nginx. It demands that the caller hears no 403 in either case. No second reader has checked that.
+**`TestALateCopyOfAPutThatAPolicyDeniedPutsNothing` and `TestUnderRules5ALateCopyOfADeniedPutPutsNothing`** were removed for a test with real nginx. A second reader found that they were not wrong, as they also stand for a caller's own repeat. They are back, unchanged and marked.
 
-**`TestUnderRules5TheRepeatOfABatchWithNoRightToAnyKeyPaysNothingAfterAGrant`** had a firm with a right to the accounts. That case passes now, as `…NoRightToAnyRecord…`. The old name stays marked, for a firm with no right at all.
+**`TestUnderRules5TheRepeatOfABatchWithNoRightToAnyKeyPaysNothingAfterAGrant`** had a firm with a right to the accounts. That case passes now, as `…NoRightToAnyRecord…`. The old name stays marked, for a firm with no right at all. A second reader ran both, and found that stricter.
 
-**`TestAReceiptIsAuditedThoughItsLeaderHasBeenDrained`** failed 2 times in 39 on two crowded cores, before its audit. Another server than usual had led the put, and the charter refused to drain a firm's only server. Each firm now has two.
+**`TestAReceiptIsAuditedThoughItsLeaderHasBeenDrained`** failed 2 times in 39 on two crowded cores, before its audit. Another server than usual had led the put, and the charter refused to drain a firm's only server. Each firm now has two. A second reader found it as strict.

@@ -167,7 +167,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-header-revision-misses-a-put.md](bug-header-revision-misses-a-put.md): a get's header can lie below an answered put of another shard.
 - [bug-one-key-watch-hides-a-restore.md](bug-one-key-watch-hides-a-restore.md): a watch of one key was not told that a restore had set the key back.
 - [bug-header-stands-still-without-councillors.md](bug-header-stands-still-without-councillors.md): a gateway that is cut off from the councillors gave gets ever older headers; open while no machine has the time.
-- [bug-timeless-rogue-stalls-a-shard-for-ten-seconds.md](bug-timeless-rogue-stalls-a-shard-for-ten-seconds.md): three waits in a row outlasted a call, on a crowded machine (open).
+- [bug-timeless-rogue-stalls-a-shard-for-ten-seconds.md](bug-timeless-rogue-stalls-a-shard-for-ten-seconds.md): three waits in a row outlasted a call, on a crowded machine (shorter now, but open on very slow disks).
 - [bug-a-test-of-the-archive-hangs.md](bug-a-test-of-the-archive-hangs.md): the writer read a test's blocking clock under its lock.
 - [bug-a-passing-time-out-holds-a-fetch.md](bug-a-passing-time-out-holds-a-fetch.md): a wait that was set in a moment of long queues kept a stand-in from its base for 20 s.
 - [bug-ordered-get-fails-on-a-timeless-gateway.md](bug-ordered-get-fails-on-a-timeless-gateway.md): without the time, a get of an old value hung if a member stalled, and a header was low during a jump.

@@ -1,6 +1,6 @@
 # A late copy made a write that had got 403
 
-> **Current.** Mended behind the supplied nginx.conf, which operators must install anew.
+> **Current.** Mended for the copies that the supplied nginx.conf makes, which operators must install anew. Open for a caller's own repeat.
 
 It was found by reasoning, while [the same bug in batches](bug-short-payment-is-paid-behind-nginx.md) was mended. It had a marked test, and no script.
 
@@ -27,6 +27,9 @@ It was found by reasoning, while [the same bug in batches](bug-short-payment-is-
 That covers every kind of denial, needs no write, and gives a caller with no rights no power. nginx drops the body of an answer that it judges, so a gateway repeats a 403's body in a header.
 
 **Its cost.** While a gateway is frozen, a denied write that went there first gets 504, even if the denial was made final. Behind the new configuration, a gateway of ead48d02 gives a 403 with no reason.
-A caller's own repeat of a write that was left unknown can still get 403 while the first is under way, with or without a proxy.
 
-**Tests.** `TestALateCopyOfADeniedPaymentPaysNothing`, `TestALateCopyOfADeniedPutPutsNothing` and `TestALateCopyOfAPaymentThatAQuotaDeniedPaysNothing`. `TestToolsNginxCallsNoWriteDeniedThatALateCopyMayMake` has the two cases that were left.
+**Still open.** A caller's own repeat of a write that was left unknown can get such a 403 while the first copy is still held. nginx knows nothing of the earlier call, and only a stored idempotency key could stop that copy.
+Rules 5 let the firm store none. For a policy's denial the gateway could, but then any program with no right to a key could use up another's idempotency keys there, since those count for a whole firm and a shard cannot say who has claimed one.
+To count them for each caller would break every repeat that spans the upgrade or comes by another door. So `TestALateCopyOfAPutThatAPolicyDeniedPutsNothing` and `TestUnderRules5ALateCopyOfADeniedPutPutsNothing` stay marked.
+
+**Tests.** `TestALateCopyOfADeniedPaymentPaysNothing`, `TestALateCopyOfADeniedPutPutsNothing` and `TestALateCopyOfAPaymentThatAQuotaDeniedPaysNothing`. `TestToolsNginxCallsNoWriteDeniedThatALateCopyMayMake` has both limits behind nginx.
