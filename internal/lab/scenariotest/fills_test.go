@@ -224,10 +224,7 @@ func TestARefillStoresNoSaltThatARogueHasChanged(t *testing.T) {
 	for name, rogue := range map[string]charter.ID{"none": 0, "the leader": a, "the follower": b} {
 		t.Run(name, func(t *testing.T) {
 			playFills(t, func(s *scene) {
-				s.amend(setTerm("history-window", "5s"))
-				s.overwrite("k", 20)
-				s.Wait(30 * second)
-				s.overwrite("k", 1)
+				s.letValuesExpire("k")
 				s.Tamper(func(from, _ charter.ID, f frame.Frame) frame.Frame {
 					if supply, ok := f.(*frame.Supply); ok && from == rogue {
 						return withFalseSalts(*supply)
@@ -264,10 +261,7 @@ func TestALieAboutSaltsIsMendedOnceItEnds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			playFills(t, func(s *scene) {
-				s.amend(setTerm("history-window", "5s"))
-				s.overwrite("k", 20)
-				s.Wait(30 * second)
-				s.overwrite("k", 1)
+				s.letValuesExpire("k")
 				newest, _ := s.storedCopy(a).Records().Lookup([]byte("k"))
 				history := func(id charter.ID) [][]byte { return s.storedCopy(id).SaltedHistory([]byte("k"), newest.Link(), 100) }
 				truths, isLying := history(a), true
@@ -293,6 +287,14 @@ func TestALieAboutSaltsIsMendedOnceItEnds(t *testing.T) {
 			})
 		})
 	}
+}
+
+// letValuesExpire leaves a key with 20 versions whose values have expired.
+func (s *scene) letValuesExpire(key string) {
+	s.amend(setTerm("history-window", "5s"))
+	s.overwrite(key, 20)
+	s.Wait(30 * second)
+	s.overwrite(key, 1)
 }
 
 // withFalseSalts changes the salt of each version in a store's reply.
