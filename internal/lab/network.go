@@ -75,8 +75,8 @@ func newCut(dir *Directory, names []string, oneWay bool) (cut, error) {
 	return c, nil
 }
 
-// severs reports whether from cannot dial to. Servers and councillors send only on
-// connections that they dialled, so each direction can be cut alone. A client
+// severs reports whether from cannot dial to. Servers and councillors send only while
+// they have a connection that they dialled, so each direction can be cut alone. A client
 // has one connection for both, which is useless if either is cut.
 func (c cut) severs(from, to *charter.Member) bool {
 	if c.inside[from.ID] == c.inside[to.ID] {
