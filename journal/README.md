@@ -157,6 +157,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [grpc-server.md](grpc-server.md): grpc-go nearly doubles what a gateway costs, so our own server learnt streams.
 - [cheaper-calls.md](cheaper-calls.md): what a plain call costs a gateway at each door, and the union beside etcd.
 - [gateways-leads.md](gateways-leads.md): a verdict on each lead and small fault of gateways and commands, and what a gateway cannot see.
+- [a-gateways-signatures.md](a-gateways-signatures.md): what a dated get costs a gateway among many servers, why one shard is slower, and a loss under overload that did not repeat.
 - [gateway-pipeline.md](gateway-pipeline.md): a gateway that overlaps its work; each tuning trick on and off; grpc-go again. *Partly superseded.*
 - [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes. *Partly superseded.*
 - [sending-again.md](sending-again.md): when the third design's client sends a call again, what it does under overload, and what a call costs. *Partly superseded.*
