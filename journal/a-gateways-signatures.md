@@ -17,13 +17,13 @@ One gateway by etcd's API, from `perf record`. The union of 96 servers was sent 
 |---|--:|--:|--:|
 | Checking signatures | 9 | 20 | 17 |
 | Waking for sweeps, reading and decoding replies | 17 | 17 | 14 |
-| The session, with the callers' endings | 29 | 22 | 24 |
+| The session, with the callers' endings | 29 | 14 | 15 |
 | Writing to servers | 8 | 8 | 9 |
 | HTTP/2 and protobuf | 27 | 22 | 22 |
 | The scheduler | 5 | 10 | 11 |
 | **All, µs a call** | **44** | **221, 238** | **209, 223** |
 
-A call allocates 9 to 11 KB in 47 objects. The frame is 13% of that, the library's batch 16%, and nothing else over 6%. It passes between goroutines four times: to the session, to the writer of frames, back from the sweeper, and to the connection's writer. All but the first are shared by a round's calls.
+A call allocates 9 to 11 KB in 47 objects. The frame is 13% of that, the library's batch 16%, and nothing else over 6%. It passes between goroutines four times: to the session, to the writer of frames, back from the sweeper, and to the connection's writer. In rounds, many calls share each of those wake-ups.
 
 The session's goroutine seldom stalls. With 2,000 shards a tick took under 4 ms, and the look at the status 3 ms each second. A collection takes 8 to 12 ms of a lone processor every 3 to 5 s, and 30 to 100 ms while a second of calls is in flight.
 
