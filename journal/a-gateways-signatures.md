@@ -74,8 +74,8 @@ Followers could give each client a keyed hash beside the seal, which would spare
 | The same with `evidence.Reach` raised from 2 to 8 | 67,700 |
 
 **The cause is the fix for [A2072](bugs/bug-a2072-followers-that-could-not-answer.md),** c2f0fb97. A leader waits while two checkpoints lack their receipts, so that every vouch can be defended within the bounds on evidence.
-The counters showed the leader waiting for that, and for nothing else, all of the time. The rules end a segment once its proof would take 2.5 MiB, which here was every six or seven entries, or about 230 writes.
-So a shard takes two segments for each round trip from entry to receipt, which was about 45 ms. Dated gets now wait in the same queue, where direct reads went past it.
+The counters showed the leader waiting for that, and for nothing else, all of the time. The rules end a segment once its proof would take 2.5 MiB, which here was after about 180 writes.
+So a shard takes at most two segments for each trip from a checkpoint to its receipt. That took 39 to 54 ms, and there were 32 to 43 a second. Dated gets now wait in the same queue, where direct reads went past it.
 
 It cannot be had back under these rules. A greater reach needs larger evidence, or smaller segments, and both define guilt.
 
