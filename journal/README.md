@@ -184,6 +184,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [the-full-shape-with-dated-gets.md](the-full-shape-with-dated-gets.md): the same table once every get takes the ordered path, and the rounds that suit a network.
 - [the-peaks-device.md](the-peaks-device.md): where a typical and a slow write spend their time, a slow sync that made the next slower, and short rounds for light loads.
 - [a-call-in-parts.md](a-call-in-parts.md): where a call's time goes, the small savings, and why vouches stay one for each entry.
+- [what-a-dated-get-costs.md](what-a-dated-get-costs.md): a server's time once every get takes the ordered path, five percent that went, and why the rest is cache misses.
 - [own-backlog.md](own-backlog.md): the batch interval follows a process's own wait for a processor.
 - [the-peak-under-rules-5.md](the-peak-under-rules-5.md): the full peak in turns with 63a61d31, and what each later change gained there.
 - [batch-interval.md](batch-interval.md): idle processors buy latency, and a crowded machine batches. *Partly superseded.*
