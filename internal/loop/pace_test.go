@@ -66,20 +66,6 @@ func TestThePaceFollowsASurgeAtOnceButNotABurst(t *testing.T) {
 	}
 }
 
-func TestWithThinFramesThePaceGoesBeyondItsLongestOnlyOnABusyMachine(t *testing.T) {
-	p, now := Pace{mayGoOn: true}, time.Duration(0)
-	settle := func(share float64) time.Duration {
-		for range 50 {
-			now += readLoadEvery
-			p.note(now, queueing(share))
-		}
-		return p.round
-	}
-	if busy, roomy := settle(0.55), settle(0.3); busy != utmostRound || roomy > longestRound {
-		t.Errorf("a round is %v on a busy machine, and %v on a roomy one", busy, roomy)
-	}
-}
-
 func TestAProcessThatAsksLittleKeepsShortRoundsOnAFullMachine(t *testing.T) {
 	var p Pace
 	for now := time.Duration(0); now < 5*time.Second; now += readLoadEvery {

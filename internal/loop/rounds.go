@@ -17,9 +17,8 @@ import (
 type timetable struct {
 	// A server sweeps for calls as the round begins, then for entries and late calls, and then for vouches.
 	entriesAt, vouchesAt moment
-	// A client sends once, and hears replies several times.
-	sendsAt moment
-	hearsAt []moment
+	// A client sends its calls, and hears replies.
+	sendsAt, hearsAt []moment
 	// These steps come in every round.
 	server, client []moment
 }
@@ -29,21 +28,38 @@ const callsAt moment = 0
 var (
 	// Rounds are short while processors have room. Steps then end soon, and further ones are worth their cost.
 	roomy = timetable{
-		entriesAt: 34, vouchesAt: 72, sendsAt: 80, hearsAt: []moment{4, 30, 54, 80},
+		entriesAt: 34, vouchesAt: 72, sendsAt: []moment{80}, hearsAt: []moment{4, 30, 54, 80},
 		server: []moment{callsAt, 34, 72}, client: []moment{4, 30, 54, 80},
 	}
 	// In long rounds they would cost a tenth more and save no time. So a server sweeps for vouches only if its owner asks.
 	crowded = timetable{
-		entriesAt: 38, vouchesAt: 84, sendsAt: 68, hearsAt: []moment{2, 36},
+		entriesAt: 38, vouchesAt: 84, sendsAt: []moment{68}, hearsAt: []moment{2, 36},
 		server: []moment{callsAt, 38}, client: []moment{2, 36, 68},
 	}
+	// A large union spans many machines, whose frames come too late for the step that was meant for them. So a server has one step, which
+	// does everything. A client's frame seldom holds two calls there, so holding calls back saves little (journal/the-full-shape-with-dated-gets.md).
+	roomyAndLarge   = timetable{sendsAt: twice, hearsAt: twice, server: once, client: twice}
+	crowdedAndLarge = timetable{sendsAt: once, hearsAt: twice, server: once, client: twice}
+	once, twice     = []moment{callsAt}, []moment{callsAt, 50}
 )
 
-func timetableOf(round time.Duration) *timetable {
-	if round < longestRound {
+// A union of largeFrom servers is large.
+const largeFrom = 96
+
+func timetableOf(round time.Duration, servers int) *timetable {
+	switch isRoomy, isLarge := round < longestRound, servers >= largeFrom; {
+	case isRoomy && isLarge:
+		return &roomyAndLarge
+	case isLarge:
+		return &crowdedAndLarge
+	case isRoomy:
 		return &roomy
 	}
 	return &crowded
+}
+
+func (l *Loop) timetable(round time.Duration) *timetable {
+	return timetableOf(round, len(l.Checker.Charter().Servers()))
 }
 
 // steps returns the moments at which a sweeper wakes unasked.
@@ -86,7 +102,7 @@ func (s Step) hears(sender *charter.Member) bool {
 }
 
 // stepBetween returns what has fallen due since the last sweep. If the clock has gone back, everything has.
-func stepBetween(last, now time.Time, round time.Duration, isServer bool) Step {
+func (t *timetable) stepBetween(last, now time.Time, round time.Duration, isServer bool) Step {
 	elapsed := time.Duration(now.UnixNano() - last.UnixNano())
 	hasCome := func(moments ...moment) bool {
 		for _, m := range moments {
@@ -96,9 +112,8 @@ func stepBetween(last, now time.Time, round time.Duration, isServer bool) Step {
 		}
 		return false
 	}
-	t := timetableOf(round)
 	if !isServer {
-		return Step{Sends: hasCome(t.sendsAt), hearsServers: hasCome(t.hearsAt...)}
+		return Step{Sends: hasCome(t.sendsAt...), hearsServers: hasCome(t.hearsAt...)}
 	}
 	s := Step{HoldsSync: hasCome(callsAt) && !hasCome(t.entriesAt), hearsClients: hasCome(callsAt, t.entriesAt)}
 	s.hearsServers = s.hearsClients || hasCome(t.vouchesAt)
@@ -123,7 +138,7 @@ func (l *Loop) SweepForVouches() {
 	if round == 0 {
 		return
 	}
-	t := timetableOf(round)
+	t := l.timetable(round)
 	if wait := untilNext(round, wall, t.vouchesAt); wait < untilNext(round, wall, t.server...) {
 		l.sweeper.alarm.Set(wait)
 	}
@@ -143,8 +158,9 @@ func (b *sweeper) run() {
 		}
 		round, now := time.Duration(b.round.Load()), b.Wall()
 		if b.step = (Step{}); round != 0 {
-			b.step, last = stepBetween(last, now, round, b.isServer()), now
-			b.alarm.Set(untilNext(round, now, timetableOf(round).steps(b.isServer())...)) // before the owner can ask for an earlier one
+			t := b.timetable(round)
+			b.step, last = t.stepBetween(last, now, round, b.isServer()), now
+			b.alarm.Set(untilNext(round, now, t.steps(b.isServer())...)) // before the owner can ask for an earlier one
 		}
 		if b.step == (Step{}) {
 			<-b.unrun

@@ -16,7 +16,8 @@ func at(round time.Duration, hundredths moment) time.Time {
 func TestAServerHoldsItsSyncOnlyUntilTheEntriesAreDue(t *testing.T) {
 	all := Step{hearsServers: true, hearsClients: true}
 	for _, round := range testRounds {
-		entriesAt, vouchesAt := timetableOf(round).entriesAt, timetableOf(round).vouchesAt
+		table := timetableOf(round, largeFrom-1)
+		entriesAt, vouchesAt := table.entriesAt, table.vouchesAt
 		for name, c := range map[string]struct {
 			last, now moment
 			want      Step
@@ -29,29 +30,47 @@ func TestAServerHoldsItsSyncOnlyUntilTheEntriesAreDue(t *testing.T) {
 			"paused for many rounds":    {-20, 1001, all},
 			"the clock has gone back":   {5000, 1, all},
 		} {
-			if got := stepBetween(at(round, c.last), at(round, c.now), round, true); got != c.want {
+			if got := table.stepBetween(at(round, c.last), at(round, c.now), round, true); got != c.want {
 				t.Errorf("%s in a round of %v: the step is %+v, and not %+v", name, round, got, c.want)
 			}
 		}
 	}
 }
 
-func TestAClientSendsOnceInEachRoundHoweverLateItWakes(t *testing.T) {
+func TestAServerOfALargeUnionDoesEverythingInOneStep(t *testing.T) {
 	for _, round := range testRounds {
-		table := timetableOf(round)
-		for _, late := range []time.Duration{0, time.Microsecond, round / 7, round / 2} {
+		table := timetableOf(round, largeFrom)
+		if got := table.stepBetween(at(round, -1), at(round, 1), round, true); got != (Step{hearsServers: true, hearsClients: true}) {
+			t.Errorf("a round of %v begins with the step %+v", round, got)
+		}
+		if got := table.stepBetween(at(round, 1), at(round, 99), round, true); got != (Step{}) {
+			t.Errorf("a round of %v has the further step %+v", round, got)
+		}
+	}
+}
+
+func TestAClientSendsAsOftenHoweverLateItWakes(t *testing.T) {
+	for _, c := range []struct {
+		round         time.Duration
+		servers, want int
+	}{
+		{testRounds[0], largeFrom - 1, 100},
+		{testRounds[1], largeFrom - 1, 100},
+		{testRounds[0], largeFrom, 200},
+		{testRounds[1], largeFrom, 100},
+	} {
+		round, table := c.round, timetableOf(c.round, c.servers)
+		for _, late := range []time.Duration{0, time.Microsecond, round / 7, round / 2 * 100 / time.Duration(c.want)} {
 			sends := 0
-			for last := at(round, 0); ; {
+			for last := at(round, 0); last.Before(at(round, 100*100)); {
 				now := last.Add(untilNext(round, last, table.client...) + late)
-				if stepBetween(last, now, round, false).Sends {
+				if table.stepBetween(last, now, round, false).Sends {
 					sends++
 				}
-				if last = now; now.After(at(round, 100*99+table.sendsAt)) {
-					break
-				}
+				last = now
 			}
-			if sends != 100 {
-				t.Errorf("waking %v late, it has sent %d times in 100 rounds of %v", late, sends, round)
+			if sends != c.want {
+				t.Errorf("waking %v late, it has sent %d times in 100 rounds of %v among %d servers", late, sends, round, c.servers)
 			}
 		}
 	}
