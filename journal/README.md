@@ -73,6 +73,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [one-way-to-wait.md](one-way-to-wait.md): how transactions queue for locks and give way, and why the first rule thrashed.
 - [contended-shards-in-turn.md](contended-shards-in-turn.md): where a busy key's time went when payments collapsed, and why rivals now take their shards in one order.
 - [what-a-payment-costs.md](what-a-payment-costs.md): what tags, smaller steps and outcomes that wait gain, and why the cost is not halved.
+- [a-payments-cost-again.md](a-payments-cost-again.md): why more payments failed than at 63a61d31, and why batches collapsed.
 - [three-firms-sign-what-is-only-read.md](three-firms-sign-what-is-only-read.md): why a snapshot needs three claims, and what the check of books, consents and batches found.
 - [adds-wait-in-runs.md](adds-wait-in-runs.md): how an account takes payments while another's shard is stopped.
 - [batches-of-payments.md](batches-of-payments.md): many payments in one transaction, each with its own outcome and receipt.
@@ -89,6 +90,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [claims.md](claims.md): one kind of claim for old reads, listings, watches and exports, and the proof of a false one.
 - [watch-ticks.md](watch-ticks.md): shards tick only for a watcher that has a change to give, and what eight watchers cost. *Partly superseded.*
 - [cheaper-claims.md](cheaper-claims.md): rows read in groups, and one walk for all watchers.
+- [late-watchers.md](late-watchers.md): why a watcher that was late never gained, and how far it asks now.
 - [idle-shards-sleep.md](idle-shards-sleep.md): idle shards make one entry a minute, and one watermark settles thousands for a reader.
 - [idle-servers.md](idle-servers.md): all servers tick and ping at the same moments, and what an idle one costs.
 - [many-keys.md](many-keys.md): pages among three million keys, old versions and deleted keys, and eight gateways watching.

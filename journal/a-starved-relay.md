@@ -1,6 +1,6 @@
 # An overload of payments behind a starved relay
 
-> **Current.** It follows [the doors](doors-and-shares.md) and [whose lateness counts](whose-lateness.md). The bug is open.
+> **Current.** It follows [the doors](doors-and-shares.md) and [whose lateness counts](whose-lateness.md). The bug is open. [Later runs](a-payments-cost-again.md#the-overload-on-four-cores) blame the idle cost, and the slower polls are now kept.
 
 ## The problem
 

@@ -385,6 +385,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 
 ## Hangs and other broken promises (H)
 
+- [bug-late-watchers-stay-late.md](bug-late-watchers-stay-late.md): a watcher that had fallen behind went one step a batch.
+- [bug-late-replies-bring-more-polls.md](bug-late-replies-bring-more-polls.md): a full network brought more polls of the time.
 - [bug-late-shards-hold-up-quick-ones.md](bug-late-shards-hold-up-quick-ones.md): the client's bound took a way of over 2 s for a queue.
 - [bug-access-log-needs-to-read-its-folder.md](bug-access-log-needs-to-read-its-folder.md): a rotation stopped all writes, if the log's folder could not be listed.
 - [bug-time-to-live-jumps-the-queue.md](bug-time-to-live-jumps-the-queue.md): each `LeaseTimeToLive` was an urgent write.
