@@ -1,6 +1,6 @@
 # Where the peak's time goes: the device, and the length of rounds
 
-> **Current.**
+> **Partly superseded** by [what-storage-costs.md](what-storage-costs.md): the stalls from second 31 come without any compaction too.
 
 ## The problem
 
