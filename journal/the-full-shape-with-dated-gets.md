@@ -59,3 +59,64 @@ Each setting held for 11 to 14 s in one run. *Even* means one step in each round
 | None | 3 ms, even | 70 | 265 | 86 | 670,000 | 30 |
 
 So no length gets under 44 ms, as shorter rounds fill the machines. Holding each server to one processor took the leader's part from 20 ms to 16.5, and its p99 from 125 to 84. In that run three gateways began late, so the load was a tenth short.
+
+## The same with cheaper sweeps
+
+Other machines ran this at 592cafa0, after [sweeps had become cheap](thin-rounds.md), for 7 s each in one run. Hosts withheld 6 to 10%. [The patch](the-full-shape-with-dated-gets.patch) has the timers and every switch.
+
+| Servers' rounds | Gateways' | Median get, ms | Servers' cores | Their packets a second |
+|---|---|--:|--:|--:|
+| As they chose: 12 or 24 ms; three times | 12 or 24 ms | 63; 59; 56 | 56; 53; 53 | 470,000 |
+| 6 ms, even; twice | 3 ms, even | 39; 37 | 57; 56 | 580,000 |
+| 6 ms, with a step for calls and one for entries | 3 ms, even | 35 | 63 | 570,000 |
+| 12 ms, with three steps | 3 ms, even | 37 | 62 | 610,000 |
+| Even, and as long as in a small union: mostly 6 ms | The same, up to 6 ms | 42 | 57 | 580,000 |
+| Even, and twice as long: mostly 12 ms | Mostly 3 ms | 50 | 47 | 480,000 |
+| 6 ms, even, and **entries wait for the sync** to share a packet with the vouches; twice | 3 ms, even | 37; 39 | 55; 56 | 490,000 |
+| 6 ms, even, and **each leader is the middle one** of its three; twice | 3 ms, even | 39; 35 | 57; 53 | 460,000 |
+| Both of those | 3 ms, even | 33 | 51 | 420,000 |
+| 3 ms, even, with leaders in the middle | 3 ms, even | 30 | 61 | 570,000 |
+
+**What was chosen.** Rounds are now as long as in a small union, so the factor for thin frames and the rounds of 24 ms are gone. From 96 servers on, a server has one step in each round. A client has two, and sends at both unless its rounds are the longest.
+By itself that took the median from 56 to 63 ms down to 42 to 44, for a tenth more packets and 6% more of the servers' time. Undated gets then take 35 ms.
+
+Two paths were not taken:
+
+- **Entries that wait for the leader's sync** save 15% of the servers' packets, and no waiting. On the thin load they added 1.6 ms. On a slow disk they would put two syncs in a row.
+- **[Leaders in the middle](leaders-in-the-middle.patch)** have two busy peers, and not four. That saves a fifth of the packets and about 3 ms. But placement is part of the charter's format, so every union that exists would have to keep the old one. A failed leader would also have two heirs, and not four.
+
+A packet that is saved gives back only about 55 µs of the tunnel's 145, so we expect little from saving more.
+
+## Should slow servers keep their seats?
+
+With no fault, a fifth of the shards were away from home, where the aim is 2%. We guessed that the moves themselves made the tail. **They do not:** they about halve it. Each setting held for 40 s, in this order, and the figures are of each half.
+
+| Grounds for losing a seat | Shards at home | Writes' p99 in the median second, ms | The probe's | Changes of epoch a second |
+|---|--:|--:|--:|--:|
+| Neither stalls nor lag | 2,000; 1,889 | 279; 279 | 61; 66 | 0 |
+| Stalls only | 1,653; 1,540 | 115; 139 | 39; 43 | 5; 15 |
+| Both, as by default | 1,580; 1,647 | 164; 156 | 53; 45 | 29; 17 |
+| Lag only | 1,819; 1,850 | 172; 221 | 49; 47 | 19; 16 |
+| Neither | 1,920; 2,000 | 229; 246 | 59; 53 | 4; 4 |
+
+So on these hosts 98% at home and a short tail exclude each other, and the policy stays.
+
+## On one machine, no timetable is better
+
+The same switches ran on 32 cores, for 2 or 3 s each, twice. The first run of the peak was on a crowded host, and is left out. Later settings of the other met [the device's stall](what-storage-costs.md), so they say nothing.
+
+| Load | Setting | Median get, ms | Its p99 |
+|---|---|--:|--:|
+| Thin | As chosen: rounds of 6 ms | 13.1; 12.3 | 22; 21 |
+| | 2, 3 or 4 ms, even | 11.6 to 13.9 | 19 to 26 |
+| | 6 ms, with four or six steps | 13.1 to 14.7 | 21 to 28 |
+| The peak | As chosen: 12 ms | 42 | 84 |
+| | 12 ms, with four steps; with six | 39; 44 | 105; 105 |
+| Gateways, 130,000 a second | As chosen | 30; 23 | 59; 50 |
+| | 6 ms, by the timetable | 23; 23 | 56; 47 |
+| | 3 ms, even | 26; 25 | 59; 53 |
+| | 6 ms, even | 42; 39 | 74; 66 |
+
+On the thin load a follower needs 3 ms from reading an entry to its vouch with any setting, and about 2.5 of those are the shared device's sync. So small unions keep their timetables.
+
+Two runs at the full shape were void. New processes had met those of the run before, which had the same charter, and rightly refused shards that had gone back.
