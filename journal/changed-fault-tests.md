@@ -169,3 +169,6 @@ The change can stay, as how crowded a machine is makes a poor test. `TestFollowe
 **`TestUnderRules5TheRepeatOfABatchWithNoRightToAnyKeyPaysNothingAfterAGrant`** had a firm with a right to the accounts. That case passes now, as `…NoRightToAnyRecord…`. The old name stays marked, for a firm with no right at all. A second reader ran both, and found that stricter.
 
 **`TestAReceiptIsAuditedThoughItsLeaderHasBeenDrained`** failed 2 times in 39 on two crowded cores, before its audit. Another server than usual had led the put, and the charter refused to drain a firm's only server. Each firm now has two. A second reader found it as strict.
+
+**Three tests that each failed once on a crowded machine did not fail again,** so they are unchanged and the causes are unknown. They ran up to ten at once on two cores, and some runs were frozen again and again for up to 1.2 s.
+`TestWhatIsReadableIsReadWhileAnAmendmentSpreads` passed about 190 times, `TestNoArchiveIsExportedAtARevisionThatARestoreHasLost` 140, and `TestToolsRandomProgramsWithLeasesAndRangesGetEtcdsAnswers` 90, each with a new seed.
