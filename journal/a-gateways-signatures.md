@@ -62,6 +62,36 @@ We had counted 14 ns for a multiplication, and it takes 19. The library's additi
 **Not built.** With AVX-512's 52-bit multiplications a comb should take about 3 µs, by arithmetic. That would be our own cryptography in assembly.
 Followers could give each client a keyed hash beside the seal, which would spare a get's other two checks. That needs keys for each pair, new frames, and more work at the servers, which cost three times what gateways do.
 
+## Through gateways at 135,000 a second
+
+**The p99 is still over 50 ms there.** These are runs of `compare -shifting` for 4 s each, on a 32-core AMD EPYC that ran nothing else. Each cell is the reads' median and p99 in ms, and the writes' were alike.
+The host withheld at most 2% of each. Three more turns of the later build are left out as void, as it withheld 7 to 49%.
+
+| Build, and processors of each server and gateway | Rounds as chosen | Both 12 ms | Both 6 ms | Gateways' 3 ms |
+|---|---|---|---|---|
+| de848ec4, eight | 38, 260; 32, 85 | 42, 84 | 35, 249 | 40, 72 |
+| The same, the load on 16 processors and not 10 | 34, 65; 35, 69 | 41, 76 | 26, 59 | 37, 68 |
+| The same, the load on 7 | 26, 63; 26, 69 | 40, 81 | 25, 60 | 34, 70 |
+| de848ec4, two | 22, 63; 25, 79 | 33, 63 | 22, 55 | 29, 63 |
+| With the changes above and the servers' of that day, three | 25, 53 | | 31, 83 | |
+| The same, and no gateway on fewer than two | 30, 65 | | 28, 67 | 30, 82 |
+| The same build, the load on 6 | 39, 187; 35, 147 | | 35, 162; 26, 73 | 40, 157; 30, 166 |
+
+In the last column the servers' rounds were 12 ms at de848ec4, and 6 ms later. With 256 shards, or with 16 servers, de848ec4 was no better. [Probes](through-gateways-stages.patch) timed the stages of the run of 25 and 53:
+
+| Stage | Median, ms | p99 |
+|---|--:|--:|
+| At the gateway's entrance | 2 | 8 |
+| In the leader's queue, with any wait for the floor | 0 | 2.5 |
+| From the entry to its receipt | 11 | 30.5 |
+| From sending the call to taking its answer, with those two | 18 | 41 |
+| Waiting for the revision to pass | 0 | 0 |
+| The whole call, as the gateway sees it | 21 | 44.5 |
+| And as the load does | 25 | 53 |
+
+Servers took 67 µs for a call, gateways 46 and the load 52, which is 22 of the 32 processors. **What stands in the way is the time from an entry to its receipt,** on eight servers that each use over a processor. More processors for gateways, or shorter rounds there, gained nothing.
+The load's own gRPC client adds about 9 ms to the p99, and over 100 if it is short of processors. We left it as it is, since real callers have the same.
+
 ## One busy shard
 
     ledgerwatch-lab bench --servers 4 --firms 4 --shards 1 --rtt 15ms --keys 20000 --rate 80000 --duration 6s --procs 4
