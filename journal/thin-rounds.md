@@ -70,7 +70,8 @@ Under load 30% of all packets carried no data: one for every two frames between 
 On *thin* at 6 ms the first saved 1, 6 and 6% of all packets, and the second 5, 7 and 11%. Neither changed the servers' own time on loopback. They are for networks where a packet is dear.
 
 Vouches, replies about the time, polled decisions and echoes go back. None needs an order, so no connection changes hands, and each side still dials its own.
-That is part of protocol 9. One connection for each pair would also have spared a quarter of the pings' packets. But it needs a hand-over that keeps the order, and a fault in one direction would then stop both.
+A program says in its certificate that it reads such answers. We first went by protocol 9, which [earlier builds also speak](bugs/bug-answers-to-an-older-build.md).
+One connection for each pair would also have spared a quarter of the pings' packets. But it needs a hand-over that keeps the order, and a fault in one direction would then stop both.
 
 The simulator still keeps answers in order with their lane. [With a lane of their own](thin-rounds-simulator.patch) its storms pass, and two scenes fail.
 One is `TestAFloodFailsNoOtherFirmsPaymentsThatNeedALock`, which **passes only by luck:** with 14 to 53 µs more latency it fails 19 times of 40 without that lane, and 15 with it.

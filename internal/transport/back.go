@@ -1,6 +1,9 @@
 package transport
 
-import "crypto/tls"
+import (
+	"crypto/tls"
+	"slices"
+)
 
 // TCP acknowledges a frame in a packet of its own, unless another soon goes the other way on the same connection. Under
 // load those packets were a fifth of all. So a server's answer goes back on the connection that the asker has dialled, if it can do so at once.
@@ -12,8 +15,8 @@ import "crypto/tls"
 // Such a frame may pass any other to the same server, or be passed by it.
 const Back Lane = 4
 
-// protocolOfBack is the first in which a server reads frames on a connection that it has dialled.
-const protocolOfBack = 9
+// readsBack is in the certificate of a program that reads frames on a connection that it has dialled. Any other would end that connection.
+const readsBack = "reads answers"
 
 // A backName names the connection that one process has dialled on one lane.
 type backName struct {
@@ -28,7 +31,7 @@ func processOf(state tls.ConnectionState) string {
 
 // carriesBack reports whether answers may go back on a connection between servers.
 func (c *conn) carriesBack() bool {
-	return c.lane != Bulk && min(c.t.cfg.Build.Protocol, buildOf(c.tls.ConnectionState()).Protocol) >= protocolOfBack
+	return c.lane != Bulk && slices.Contains(c.tls.ConnectionState().PeerCertificates[0].Subject.OrganizationalUnit, readsBack)
 }
 
 func (c *conn) backName() backName {

@@ -1,6 +1,11 @@
 package transport
 
 import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"io"
 	"testing"
 	"time"
 
@@ -47,18 +52,32 @@ func TestAnswersKeepTheirSendersOwnConnectionOpen(t *testing.T) {
 	}
 }
 
+// An older program's certificate has only its build, whichever protocol that names.
 func TestAnAnswerToAnOlderProgramTakesItsSendersOwnConnection(t *testing.T) {
 	u := newUnion(t)
-	older := program.This()
-	older.Protocol = protocolOfBack - 1
-	asker, answerer := u.start(s1, func(c *Config) { c.Build = older }), u.start(s2)
-	u.greet(asker, answerer)
-	for range 10 {
-		answerComesBack(t, answerer, asker)
-		answerComesBack(t, asker, answerer)
-	}
-	if asker.link(s2, Fast).queue.dialled.Load() != nil || answerer.link(s1, Fast).queue.dialled.Load() != nil {
-		t.Error("one of them expects answers to go back")
+	asker := u.start(s1)
+	key := u.keys[s1].Standard()
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: program.This().Encode()}}
+	older := tls.Certificate{Certificate: [][]byte{must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))}, PrivateKey: key}
+	config := asker.tlsConfig(asker.protocols(), nil)
+	config.Certificates = []tls.Certificate{older}
+	listener := must(tls.Listen("tcp", "127.0.0.1:0", config))
+	defer listener.Close()
+	u.route(s1, listener.Addr().String())
+
+	answerer := u.start(s2)
+	answerer.say(s1, Fast, "")
+	accepted := must(listener.Accept())
+	defer accepted.Close()
+	must(0, accepted.SetDeadline(time.Now().Add(patience)))
+	must(io.ReadFull(accepted, make([]byte, 1)))
+	must(asker.dial(t, answerer, func(c *tls.Config) { c.Certificates = config.Certificates }).Write([]byte{0}))
+	next(t, answerer.got)
+
+	answerer.say(s1, Fast|Back, "answer")
+	got := make([]byte, 1+len("answer"))
+	if _, err := io.ReadFull(accepted, got); err != nil || string(got[1:]) != "answer" {
+		t.Errorf("the answerer's own connection has brought %q: %v", got, err)
 	}
 }
 

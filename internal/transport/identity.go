@@ -17,11 +17,11 @@ import (
 )
 
 // certificate wraps a key for TLS. Peers look only at the key, at the name, which is that of the program's
-// build, and at the random serial number, which tells processes apart. So it needs no authority or dates.
+// build, at [readsBack], and at the random serial number, which tells processes apart. So it needs no authority or dates.
 // What a key signs for TLS never starts like what it signs for the union.
 func certificate(key *keys.Private, build program.Build) (tls.Certificate, error) {
 	private := key.Standard()
-	template := &x509.Certificate{Subject: pkix.Name{CommonName: build.Encode()}}
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: build.Encode(), OrganizationalUnit: []string{readsBack}}}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("cannot make a TLS certificate: %w", err)
@@ -72,13 +72,9 @@ func (t *Transport) identify(state tls.ConnectionState) (*charter.Member, Lane, 
 	return nil, 0, errors.New("the peer's key is not in the charter: check its key file")
 }
 
-func buildOf(state tls.ConnectionState) program.Build {
-	return program.Parse(state.PeerCertificates[0].Subject.CommonName)
-}
-
 // admit notes the build that a member has named in a finished handshake, and returns why it cannot work with this one, or nil.
 func (t *Transport) admit(member *charter.Member, state tls.ConnectionState) error {
-	build := buildOf(state)
+	build := program.Parse(state.PeerCertificates[0].Subject.CommonName)
 	err := t.cfg.Build.Admits(build, t.charter().Rules())
 	if t.builds.Store(member.ID, build); err != nil {
 		t.logRefusal(member, err)

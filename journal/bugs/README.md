@@ -667,3 +667,4 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-k10-proof-shows-hidden-keys.md](bug-k10-proof-shows-hidden-keys.md): a proof shows every client keys and amounts that access rules hide. Fixed for clients.
 - [bug-k18-no-quotas.md](bug-k18-no-quotas.md): any client could fill the disks, even one with no rights. A term now bounds each firm.
 - [bug-k15-unchecked-truncation.md](bug-k15-unchecked-truncation.md): a server could shorten an audit by saying that it had truncated its ledger.
+- [bug-answers-to-an-older-build.md](bug-answers-to-an-older-build.md): servers sent answers back to earlier builds of protocol 9, which then ended the connection.
