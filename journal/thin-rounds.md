@@ -99,9 +99,21 @@ A kernel acknowledges a lone frame after 40 ms whatever it is told. All this is 
 
 [The switches](thin-rounds.patch) apply to b4c5f541.
 
+## Beside de848ec4
+
+The thin load was not run in turns with it, nor with the final rule for one thread. This is *small* with eight clients and default settings, three runs in turns on a busy machine. 0d20d9d3 has the same day's other work too.
+The adaptive length of rounds spends part of each saving, and the slow run of each build shows how noisy this is.
+
+| | Servers' µs a call | Clients' | Median get, ms | p99, ms | Packets a second |
+|---|---|---|---|---|---|
+| de848ec4 | 599, 546, 632 | 156, 147, 168 | 8.7, 19, 11 | 47, 44, 74 | 26,100, 16,900, 25,400 |
+| 0d20d9d3 | 549, 580, 568 | 175, 179, 179 | 24, 7.9, 8.7 | 43, 37, 40 | 18,800, 24,000, 22,800 |
+
+We do not know why the clients cost more. At a fixed length, reading only what has come left their cost as it was.
+
 ## What stands in the way
 
-With default settings and under 2% withheld, the thin load's median get is now 14.6 and 14.8 ms, for 366 and 369 µs. Rounds of 3 ms give 14.6 and 15.9 for 426 to 439 µs, and rounds of 6 ms give 14.1 and 15.6.
+With default settings and under 2% withheld, the thin load's median get was 14.6 and 14.8 ms, for 366 and 369 µs. Rounds of 3 ms give 14.6 and 15.9 for 426 to 439 µs, and rounds of 6 ms give 14.1 and 15.6.
 A server then computes for only 30% of the time. So the length of a round is no longer what a call waits for. Our guess is the syncs of 48 servers on one device, and 20 busy processors of 32; those runs had no timers.
 
 - **A dated get costs what a write does,** which took 12 to 14 ms at ead48d02: a sync at three servers, and four seals checked among them.
