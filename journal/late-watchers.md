@@ -50,6 +50,16 @@ Three turns, with a pause of 1.5 s in the first command. **The host withheld 35 
 
 So where the machine cannot carry the writes, watchers still fall behind, by about half as much.
 
+The first command ran again later, with the pause in its fifth second. That build also has the day's other changes. No write failed in the five runs that ended.
+
+| Build | Withheld | The eighth watcher's lag after its pause, and 6 s later, s | A change's median delay, s | Servers' µs a write |
+|---|---|---|---|---|
+| de848ec4 | 23%; 16%; 7% | 8.9 to 13; 5.2 to 8.4; 2.8 to 5.9 | Cut off; 9.7; 4.2 | None; 672; 556 |
+| 76af99e0 | 18%; 9%; 9% | 3.1 to 5.7; 2.7 to 2.5; 2.5 to 1.0 | 4.6; 2.0; 1.2 | 463; 425; 416 |
+
+The old build lost ground in every run. The new one gained slowly with 9% withheld, and lost with 18%. **So the margin at 40,000 a second is thin,** and no calm host was to be had.
+A batch of 600 ms of changes took 400 to 700 ms.
+
 ## Wrong guesses, and what is left
 
 - We guessed that reading stored rows held the servers to their share of a third. With eight watchers behind, claims took about a sixth of their processor time.
