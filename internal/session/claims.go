@@ -42,6 +42,7 @@ type part struct {
 	askedAt  time.Duration
 	tries    int
 	asked    [charter.Seats]bool
+	awaited  [charter.Seats]bool // it has not declined since it was last asked. One that was still joining may be able by now
 	claims   [charter.Seats]*frame.Claim
 	declines [charter.Seats]frame.Decline
 }
@@ -113,7 +114,7 @@ func (r *round) ask(parts []*part) {
 				want.Detail = reference.NoRows
 			}
 			if isWanted := p.tries > 0 || seat != spared || r.lacksThird != nil; isWanted && (p.claims[seat] == nil || p.claims[seat].Detail != p.Detail) {
-				p.asked[seat] = true
+				p.asked[seat], p.awaited[seat] = true, true
 				for _, w := range s.waysTo(p, seat, p.askedAt) {
 					byWay[w] = append(byWay[w], want)
 					if w.detour != 0 && r.Fresh {
@@ -201,7 +202,7 @@ func (r *round) conclude(p *part, now time.Duration) {
 		return
 	}
 	for seat, id := range p.epoch.Seats.Servers() {
-		isAwaited := p.asked[seat] && p.claims[seat] == nil && p.declines[seat].Why == 0
+		isAwaited := p.awaited[seat] && p.claims[seat] == nil
 		if isAwaited && r.lacksThird != nil && !r.s.peer(id).down && now-p.agreedAt < maxPatience {
 			return
 		}
@@ -321,7 +322,7 @@ var ErrOtherCharter = fmt.Errorf("%w", ErrDenied)
 
 // takeDecline returns what two members agree on, if anything. One of them is honest.
 func (p *part) takeDecline(seat int, d frame.Decline) (agreed frame.Decline) {
-	p.declines[seat] = frame.Decline{}
+	p.declines[seat], p.awaited[seat] = frame.Decline{}, false
 	other := slices.IndexFunc(p.declines[:], func(o frame.Decline) bool { return o.Why == d.Why })
 	if p.declines[seat] = d; other < 0 {
 		return frame.Decline{}
