@@ -172,3 +172,5 @@ The change can stay, as how crowded a machine is makes a poor test. `TestFollowe
 
 **Three tests that each failed once on a crowded machine did not fail again,** so they are unchanged and the causes are unknown. They ran up to ten at once on two cores, and some runs were frozen again and again for up to 1.2 s.
 `TestWhatIsReadableIsReadWhileAnAmendmentSpreads` passed about 190 times, `TestNoArchiveIsExportedAtARevisionThatARestoreHasLost` 140, and `TestToolsRandomProgramsWithLeasesAndRangesGetEtcdsAnswers` 90, each with a new seed.
+
+**`TestAFloodFailsNoOtherFirmsPaymentsThatNeedALock`** [passed by luck](bugs/bug-flood-starves-others-locks.md). It now plays its old latency and eleven more, with the same load, seed and limits. It awaits a second reading.

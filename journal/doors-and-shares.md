@@ -83,6 +83,32 @@ The worse runs were those in which the flooder's door shut, and its callers' rep
 **What it costs.** The flooder made 42 to 233 payments a second in those runs, where it might have made about twice the larger figure. Some of its own payments then end with an unknown outcome.
 A rogue client can avoid the limit for its transactions by feigning waits, and is then where it was before. Servers cannot give back processor time that a flooding gateway takes on their own machine.
 
+### Pacing must begin before the others' door shuts
+
+The simulated test passed at one latency, and failed at 11 of the 24 that lay within 23 µs of it. The others' door shuts once their queue has grown for 1.6 s, and the pacers' traces showed three reasons why they lost that race:
+
+1. **Only a step's leader saw that its firm waited.** A starved firm sends few steps, so one server of four saw none for over 3 s. It took the whole flood meanwhile, and delayed the others as their follower. Now followers learn it too.
+2. **Pacing began only after about two seconds.** The flooder's gate opens bit by bit, and entries were late long before 16 calls were under way at a server. That number is there to ignore one slow sync. Now eight are enough once entries have been late at four reviews in a row.
+3. **Held attempts lapsed, and their retries passed unpaced,** since seniority counted as a wait for locks. Now only an unusual decider earns a pass.
+
+| Simulated, at latencies 1 µs apart | Runs in which the other firm lost payments | Its p99 | The flooder made, in 12 s |
+|---|--:|--:|--:|
+| Before | 11 of 24 | 1.3 to 3.8 s | 943 to 2,356 |
+| Only the third change | 4 of 12 | 1.3 to 2.4 s | |
+| The first and third | 4 of 20 | 1.2 to 2.3 s | |
+| The second, with four calls, and the third | 2 of 20 | 0.6 to 1.7 s | |
+| The first, and the second with four calls | 0 of 20 | 0.5 to 1.7 s | |
+| All, with four calls | 0 of 68 | 0.4 to 1.6 s | 457 to 849 |
+| **All, with eight** | 0 of 68 | 0.6 to 1.5 s | 340 to 1,071 |
+
+With eight, none was lost at 48 latencies from 0.3 to 7.4 ms either.
+To count finishing steps as under way, in place of the second change, also lost none of 20. But a healthy pool would then again be paced for one slow sync.
+To drop the repeats of held steps gained the flooder about a tenth, and to serve the newest first about a third. Both were left out, after 14 runs each.
+
+**What it costs.** The flooder makes about a third less. And a smaller pool now counts as a flood, if it keeps entries late while another firm has a queue at a key.
+On the test's slow servers, 64 callers that make 214 payments a second alone made 78 beside such a queue, and 204 before. The key served 14 a second, and 12 before.
+Pools of 8 to 32, and all four on servers five times as fast, made exactly what they did.
+
 ## Verdicts on the other suspicions
 
 | Suspicion | Verdict |

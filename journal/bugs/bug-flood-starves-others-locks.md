@@ -13,3 +13,6 @@
 **Mend.** Servers [pace the flood](../../internal/server/pacing/pacing.go) while it holds up another firm's locks. [The trials and the cost](../doors-and-shares.md#a-share-for-each-firm) are recorded apart.
 
 **Test.** `TestAFloodFailsNoOtherFirmsPaymentsThatNeedALock` fails without the mend. On simulated servers, 300 callers of one firm raise the other's median to 7 s, and 15 of its 96 payments fail. It passes without the flood.
+
+**It passed by luck at first,** and failed at about half of the latencies near its own. Pacing [began too late, and not at every server](../doors-and-shares.md#pacing-must-begin-before-the-others-door-shuts).
+The test now plays twelve latencies, and five of them fail without that second mend. Each of its three rules has a test in `internal/server/pacing`.

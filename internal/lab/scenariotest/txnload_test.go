@@ -9,6 +9,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -82,8 +83,20 @@ func (s *scarce) paymentAmong(client string, accounts int) []session.Action {
 }
 
 // Bob's payments all put one key, at 0.4 times what it takes in calm. Alice names none of his keys.
+// A microsecond more on the network changes which server hears of his waits, and when. So one latency could pass by luck.
 func TestAFloodFailsNoOtherFirmsPaymentsThatNeedALock(t *testing.T) {
-	s := newScarce(t)
+	for more := range labtest.Seeds(12) {
+		latency := 2*time.Millisecond + time.Duration(more)*time.Microsecond
+		t.Run(latency.String(), func(t *testing.T) {
+			t.Parallel()
+			s := newScarce(t)
+			s.SetLatency(latency)
+			s.floodBesideALock()
+		})
+	}
+}
+
+func (s *scarce) floodBesideALock() {
 	locking := txnStream{stream{client: "c2"}, func() session.Txn {
 		return session.Txn{Then: append(s.paymentAmong("c2", 100), session.Action{Kind: reference.Put, Key: []byte("last-payment")})}
 	}}
@@ -91,14 +104,14 @@ func TestAFloodFailsNoOtherFirmsPaymentsThatNeedALock(t *testing.T) {
 	calm := s.offerTxns(locking, rate, 5*second)
 	s.Wait(second)
 	if len(calm.answered) != 5*rate {
-		t.Fatalf("payments fail with no flood: %v", &calm.stream)
+		s.Fatalf("payments fail with no flood: %v", &calm.stream)
 	}
 	flood := &txnStream{stream{client: "c1"}, func() session.Txn { return session.Txn{Then: s.paymentAmong("c1", 1000)} }}
 	s.keepCalling(flood, 300, 12*second)
 	beside := s.offerTxns(locking, rate, 12*second)
 	s.Wait(11 * second)
 	if len(beside.answered) < 12*rate {
-		t.Errorf("the other firm has paid for the flood: %v", &beside.stream)
+		s.Errorf("the other firm has paid for the flood: %v", &beside.stream)
 	}
 }
 

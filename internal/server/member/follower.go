@@ -171,6 +171,7 @@ func (f *follower) take(o *offer) {
 	}
 	f.takenAt = now
 	f.noteUpgrade(e)
+	m.srv.Pacer.NoteFollowed(m.srv.Checker.Charter(), e, now)
 	if f.time = max(f.time, e.Time); e.Time != 0 && e.Charter == m.srv.Checker.Charter().Version() {
 		f.isCurrent = true
 	}

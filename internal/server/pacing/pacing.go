@@ -37,6 +37,8 @@ const (
 	lightPart, leastPart = 4, 8
 	// Pacing begins only if one firm has so much weight under way, on average over about floodReviews. One slow sync must not begin it.
 	floodWeight, floodReviews = 16 * orderedWeight, 4
+	// Once entries have been late at floodReviews in a row, it is no slow sync, and this much is enough.
+	lastingFloodWeight = floodWeight / 2
 	// If the least limit has not helped at so many reviews in a row, the delay has another cause, and there is no limit for restsFor.
 	mostInVain, restsFor = 20, 10 * time.Second
 	// The peak takes about peakFor to be forgotten.
@@ -56,6 +58,7 @@ type Pacer struct {
 	peak                float64       // of all firms' together
 	entries, slow, late int           // since the last review
 	took                time.Duration // by those, in sum
+	lateReviews         int           // in a row at which most entries were late. Those with no entry do not count
 	inVain              int           // reviews in a row at which the least limit did not help
 	restsUntil          time.Duration
 	reviewedAt          time.Duration
@@ -111,14 +114,17 @@ func (p *Pacer) firm(id charter.Firm) *firm {
 	return p.firms[i]
 }
 
-// Take judges a call of some firm's client. A step passes if it ends a transaction, or if that waits for locks, which hold it back already.
+// Take judges a call of some firm's client. A step passes if it ends a transaction, or if that has met locks, which hold it back already.
+// Seniority earns no pass: a flood's transactions gain it by being held here.
 func (p *Pacer) Take(id charter.Firm, from transport.Peer, q *frame.Call, now time.Duration) Verdict {
 	if q.IsFinishing() {
 		return Pass
 	}
 	f, step := p.firm(id), q.Request.Step
-	if step != nil && step.Txn != nil && f.noteWaits(step.Txn, now) {
-		return Pass
+	if step != nil && step.Txn != nil {
+		if f.noteWaits(step.Txn, now); hasMetLocks(step.Txn) {
+			return Pass
+		}
 	}
 	switch {
 	case f.bytes == 0 && (p.limit == 0 || f.credit > 0):
@@ -136,15 +142,30 @@ func (p *Pacer) Take(id charter.Firm, from transport.Peer, q *frame.Call, now ti
 	return Keep
 }
 
-// noteWaits reports whether a transaction shows that it waits for locks. A client that has met one has that key's shard decide.
-func (f *firm) noteWaits(t *reference.Txn, now time.Duration) bool {
-	if t.Seniority >= longWait {
-		f.noteSenior(t, now)
-	} else if len(t.Consents) > 0 || !t.HasDecider() || bytes.Equal(t.DecidingKey, t.UsualDecidingKey()) {
-		return false
+// NoteFollowed learns who waits for locks from an entry that another server leads.
+// A starved firm sends few steps, and this server may lead none of them. Yet the calls that it takes delay that entry too.
+func (p *Pacer) NoteFollowed(union *charter.Charter, e *reference.Entry, now time.Duration) {
+	for i := range e.Requests {
+		if q := &e.Requests[i]; q.Step != nil && q.Step.Txn != nil && q.Step.Prepare && union.Is(q.Client, charter.Client) {
+			p.firm(union.Member(q.Client).Firm).noteWaits(q.Step.Txn, now)
+		}
 	}
-	f.waitsUntil = now + waitsFor
-	return true
+}
+
+// hasMetLocks reports whether a transaction has an unusual decider. A client that has met a lock has that key's shard decide.
+func hasMetLocks(t *reference.Txn) bool {
+	return len(t.Consents) == 0 && t.HasDecider() && !bytes.Equal(t.DecidingKey, t.UsualDecidingKey())
+}
+
+// noteWaits takes any sign in a transaction that its firm waits for locks.
+func (f *firm) noteWaits(t *reference.Txn, now time.Duration) {
+	isSenior := t.Seniority >= longWait
+	if isSenior {
+		f.noteSenior(t, now)
+	}
+	if isSenior || hasMetLocks(t) {
+		f.waitsUntil = now + waitsFor
+	}
 }
 
 // noteSenior takes a step of a transaction that has long been trying. One or two may just be unlucky.
@@ -227,7 +248,17 @@ func (p *Pacer) measure(now time.Duration) (heaviest, waiter float64) {
 		p.peak *= 1 - elapsed/peakFor.Seconds()
 	}
 	p.peak = max(all, p.peak)
+	if 2*p.late > p.entries {
+		p.lateReviews++
+	} else if p.entries > 0 {
+		p.lateReviews = 0
+	}
 	return heaviest, waiter
+}
+
+// floods reports whether a firm has enough under way to be the cause of late entries.
+func (p *Pacer) floods(f *firm) bool {
+	return f.underWay >= floodWeight || p.lateReviews >= floodReviews && f.underWay >= lastingFloodWeight
 }
 
 func (p *Pacer) review(now time.Duration) {
@@ -236,7 +267,7 @@ func (p *Pacer) review(now time.Duration) {
 	isHolding := slices.ContainsFunc(p.firms, func(f *firm) bool { return f.bytes > 0 })
 	isStarving := slices.ContainsFunc(p.firms, func(f *firm) bool { return now < f.starvesUntil && lightPart*f.rate < heaviest })
 	isHarmed := waiter >= 0 && (2*p.late > p.entries || isStarving && 2*p.slow > p.entries)
-	isFlooded := heaviest > least && slices.ContainsFunc(p.firms, func(f *firm) bool { return f.underWay >= floodWeight })
+	isFlooded := heaviest > least && slices.ContainsFunc(p.firms, p.floods)
 	if p.inVain++; 2*p.late <= p.entries || p.limit == 0 || p.limit*fall > least {
 		p.inVain = 0
 	}

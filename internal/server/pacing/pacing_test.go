@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/server/pacing"
@@ -13,9 +14,8 @@ import (
 )
 
 const (
-	step                        = 10 * time.Millisecond
-	heavy, light   charter.Firm = 1, 2
-	offeredPerStep              = 20
+	step                      = 10 * time.Millisecond
+	heavy, light charter.Firm = 1, 2
 )
 
 // A server is sent a flood by one firm, and a step of a transaction by another in each tenth of a second.
@@ -23,6 +23,7 @@ type server struct {
 	pacing.Pacer
 	quickest pacing.Quickest
 	now      time.Duration
+	offered  int // of the flood's calls in a step
 }
 
 // run returns the share of the flood that is taken. An entry's time follows from how many of its calls were just taken.
@@ -31,7 +32,7 @@ func (s *server) run(t *testing.T, length, seniority time.Duration, entryTime fu
 	for range length / step {
 		s.now += step
 		taken := 0
-		for range offeredPerStep {
+		for range s.offered {
 			if s.Take(heavy, transport.Peer{}, &frame.Call{Left: time.Second}, s.now) == pacing.Pass {
 				taken++
 			}
@@ -47,11 +48,11 @@ func (s *server) run(t *testing.T, length, seniority time.Duration, entryTime fu
 		s.NoteEntry(&s.quickest, entryTime(taken), s.now)
 		all += taken
 	}
-	return float64(all) / float64(offeredPerStep*length/step)
+	return float64(all) / float64(s.offered*int(length/step))
 }
 
 func newServer() *server {
-	s := &server{now: time.Hour}
+	s := &server{now: time.Hour, offered: 20}
 	s.NoteEntry(&s.quickest, 10*time.Millisecond, s.now)
 	return s
 }
@@ -102,5 +103,44 @@ func TestNobodyIsHeldBackAfterAStallOfTheDisks(t *testing.T) {
 	s.run(t, 2*time.Second, 0, busy)
 	if share := s.run(t, time.Second, 0, busy); share < 0.9 {
 		t.Errorf("2 s after the stall, %.2f is taken", share)
+	}
+}
+
+// senior returns the first step of an attempt at a transaction that has been trying for a second.
+func senior(client charter.ID, now time.Duration) reference.Request {
+	txn := &reference.Txn{Birth: reference.Time(now), Seniority: time.Second}
+	return reference.Request{Client: client, Step: &reference.Step{Txn: txn, Prepare: true}}
+}
+
+func TestAFloodGainsNoPassByHavingBeenHeld(t *testing.T) {
+	s := newServer()
+	s.run(t, 2*time.Second, time.Second, byLoad)
+	if s.Take(heavy, transport.Peer{}, &frame.Call{Request: senior(0, s.now)}, s.now) != pacing.Keep {
+		t.Error("a retry passes the limit")
+	}
+}
+
+func TestAServerHearsOfWaitsFromTheEntriesThatItFollows(t *testing.T) {
+	union, _ := chartertest.New(4, 4, 2, 1)
+	s, client := newServer(), union.Named("c1")
+	if client.Firm == heavy {
+		t.Fatal("the flooder is the one that waits")
+	}
+	s.run(t, time.Second, 0, byLoad)
+	s.NoteFollowed(union, &reference.Entry{Requests: []reference.Request{senior(client.ID, s.now), senior(0, s.now)}}, s.now)
+	if share := s.run(t, 2*time.Second, 0, byLoad); share > 0.8 {
+		t.Errorf("%.2f is taken", share)
+	}
+}
+
+// The flood has 12 calls under way, which are too few to be blamed for one slow sync.
+func TestASmallFloodIsHeldBackOnceEntriesStayLate(t *testing.T) {
+	s, late := newServer(), always(60*time.Millisecond)
+	s.offered = 2
+	if share := s.run(t, 300*time.Millisecond, time.Second, late); share != 1 {
+		t.Errorf("at first %.2f is taken", share)
+	}
+	if share := s.run(t, time.Second, time.Second, late); share > 0.9 {
+		t.Errorf("later %.2f is taken", share)
 	}
 }
