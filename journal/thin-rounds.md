@@ -73,9 +73,9 @@ Vouches, replies about the time, polled decisions and echoes go back. None needs
 A program says in its certificate that it reads such answers. We first went by protocol 9, which [earlier builds also speak](bugs/bug-answers-to-an-older-build.md).
 One connection for each pair would also have spared a quarter of the pings' packets. But it needs a hand-over that keeps the order, and a fault in one direction would then stop both.
 
-The simulator still keeps answers in order with their lane. [With a lane of their own](thin-rounds-simulator.patch) its storms pass, and two scenes fail.
-One is `TestAFloodFailsNoOtherFirmsPaymentsThatNeedALock`, which **passes only by luck:** with 14 to 53 µs more latency it fails 19 times of 40 without that lane, and 15 with it.
-The other, `TestAWideTransactionIsMadeAmongBusyAccounts`, failed at that one latency of 48.
+In the simulator too, answers have a lane of their own. That made two scenes fail, and both showed older bugs, which are mended.
+[The test of a flood](bugs/bug-flood-starves-others-locks.md) had passed only by luck: with 14 to 53 µs more latency it failed 19 times of 40 without that lane, and 15 with it.
+[A wide transaction](bugs/bug-an-old-decline-puts-a-snapshot-to-a-vote.md) failed at that one latency of 48.
 
 ## An idle union
 

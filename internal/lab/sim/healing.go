@@ -138,7 +138,7 @@ func (w *world) onceNeeded(m *machine, end func()) {
 
 func (w *world) mendLinks() {
 	for _, l := range w.links {
-		l.cutUntil, l.arrival = 0, [3]time.Duration{}
+		l.cutUntil, l.arrival = 0, arrivals{}
 	}
 }
 
