@@ -109,6 +109,9 @@ To drop the repeats of held steps gained the flooder about a tenth, and to serve
 On the test's slow servers, 64 callers that make 214 payments a second alone made 78 beside such a queue, and 204 before. The key served 14 a second, and 12 before.
 Pools of 8 to 32, and all four on servers five times as fast, made exactly what they did.
 
+**Real processes show no gain.** Side by side on a calm host, the script failed none of the others' payments in four runs with these changes, and none in four without.
+Those with a lock had a median of 0.9 to 1.7 s, against 0.5 to 2.5 s, and the flooder made 177 to 190 a second, against 159 to 244. So the key's queue still stands near the length at which a door shuts.
+
 ## Verdicts on the other suspicions
 
 | Suspicion | Verdict |

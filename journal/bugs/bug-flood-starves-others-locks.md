@@ -1,6 +1,6 @@
 # One firm's flood fails the other firms' payments that need a lock
 
-> **Current.** Mended in part: the marked test passes, but the script still fails in most runs on four full cores. It is a case of H3404.
+> **Current.** Mended in part: the test passes at every latency that was tried. The script passes on a calm host, with little to spare, and has failed on a crowded one. It is a case of H3404.
 
 **Found by** an independent, model-run test, with the script `flood-starves-others-locks`.
 
