@@ -117,6 +117,6 @@ The same switches ran on 32 cores, for 2 or 3 s each, twice. The first run of th
 | | 3 ms, even | 26; 25 | 59; 53 |
 | | 6 ms, even | 42; 39 | 74; 66 |
 
-On the thin load a follower needs 3 ms from reading an entry to its vouch with any setting, and about 2.5 of those are the shared device's sync. So small unions keep their timetables.
+On the thin load a follower needs 3 ms from reading an entry to its vouch with any setting, and only 0.6 of those before it asks the shared device for a sync. So small unions keep their timetables.
 
 Two runs at the full shape were void. New processes had met those of the run before, which had the same charter, and rightly refused shards that had gone back.

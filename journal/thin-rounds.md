@@ -119,5 +119,5 @@ A server then computes for only 30% of the time. So the length of a round is no 
 - **A dated get costs what a write does,** which took 12 to 14 ms at ead48d02: a sync at three servers, and four seals checked among them.
 - **Signatures are checked nearly one at a time,** at 30 µs where a batch of 16 takes 16 each. A step brings two or three, and nothing may be done before they are checked.
 - **A server makes 1.2 to 2 syncs in a round.** Among other causes, 7% of entries wait about 0.3 ms for their follower's latest, and miss a step. Polling the time together would mend that, but bring all polls to a councillor at once.
-- **Frames between servers go with the number of peers.** By arithmetic `--scatter 2` would save a fifth of all packets in rounds of 6 ms, and leave a dead server's work to two others. It was not run.
+- **Frames between servers go with the number of peers.** No `--scatter` gives fewer than four, but [another choice of leaders would](the-full-shape-with-dated-gets.md#the-same-with-cheaper-sweeps).
 - With one client and three peers a batch seldom has over three frames, so such a server keeps leaving its rounds, and its one thread with them.

@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	etcd "go.etcd.io/etcd/client/v3"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/reference"
@@ -139,6 +140,17 @@ func TestNoGatewayEndsALeaseWhoseRenewalWaitsAtAnother(t *testing.T) {
 	t.Parallel()
 	u, g := serving(t, 1)
 	holdARenewalPastItsTerm(t, u, g, func(*testing.T, *etcd.Client) {})
+}
+
+func TestNoRecordOfALateRenewalOutlastsTheFirmsLeases(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 1)
+	held := must(dial(t, g, nil).Grant(t.Context(), 2)).ID
+	release := g.HoldRenewal(int64(held))
+	records := func() string { return door{t, g}.want(200, "GET", "/v1/range?prefix="+charter.LeasesPrefix, "").body }
+	eventually(t, "the renewal is told to be late", func() bool { return strings.Contains(records(), "term/late/") })
+	release(true)
+	eventually(t, "the lease ends, and leaves no record", func() bool { return !strings.Contains(records(), charter.LeasesPrefix) })
 }
 
 func holdARenewalPastItsTerm(t *testing.T, u union, g *gateway.Gateway, onceGranted func(*testing.T, *etcd.Client)) {

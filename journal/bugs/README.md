@@ -17,6 +17,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-second-salvage-undoes-a-transaction.md](bug-second-salvage-undoes-a-transaction.md): a key that salvage left to a person got no mark, so an older file brought it back.
 - [bug-backup-without-its-markers.md](bug-backup-without-its-markers.md): a backup without `backup.json` and `0-backup` passed for a disk, and was not checked.
 - [bug-late-renewal-ends-at-another-gateway.md](bug-late-renewal-ends-at-another-gateway.md): in an overload, a gateway ended leases whose renewals waited at the firm's other gateway.
+- [bug-notices-outlast-the-leases.md](bug-notices-outlast-the-leases.md): the notices of late renewals stayed in listings after every lease had ended.
 - [bug-flipped-bit-hides-in-many-receipts.md](bug-flipped-bit-hides-in-many-receipts.md): damage beyond the newest 256 MiB of kept receipts went unseen, and lost a receipt.
 - [bug-second-restore-revives-given-up-writes.md](bug-second-restore-revives-given-up-writes.md): a backup from before an earlier restore, and far beyond its base, revives given-up writes (open).
 - [bug-salvage-undoes-a-delete-that-found-nothing.md](bug-salvage-undoes-a-delete-that-found-nothing.md): a lost put was repeated although a client had deleted its key since the restore.

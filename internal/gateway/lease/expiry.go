@@ -75,8 +75,10 @@ func (b *Book) follow(ctx context.Context, e Expiry) error {
 		return err
 	}
 	mayRest := b.timer()-began < slowListing
-	if b.take(records, revision, true) == 0 && mayRest {
-		return nil
+	if b.take(records, revision, true) == 0 {
+		if err := b.dropNotices(ctx); err != nil || mayRest {
+			return err
+		}
 	}
 	beginning, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -106,8 +108,10 @@ func (b *Book) follow(ctx context.Context, e Expiry) error {
 		for i := range batch.Changes {
 			records = append(records, batch.Changes[i].Record)
 		}
-		if b.take(records, batch.Through, false) == 0 && mayRest {
-			return nil
+		if b.take(records, batch.Through, false) == 0 {
+			if err := b.dropNotices(ctx); err != nil || mayRest {
+				return err
+			}
 		}
 		for _, batches := range heard {
 			signal(batches)

@@ -81,8 +81,26 @@ func noticeOf(late map[ID]uint64) (notice []byte) {
 	return notice
 }
 
+// dropNotices deletes the notices that have been heeded. It is for when the firm has no lease, so that none is left of those that they name.
+func (b *Book) dropNotices(ctx context.Context) error {
+	var spent map[string]uint64
+	b.changeCount(func(c *countdown) { spent, c.notices = c.notices, nil })
+	for key, revision := range spent {
+		deleting, cancel := context.WithTimeout(ctx, patience)
+		_, err := b.client.Do(deleting, client.Op{Kind: client.Delete, Key: []byte(key), If: true, Expect: revision})
+		if cancel(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // heed counts the leases in a notice again, unless that has been heeded before.
 func (c *countdown) heed(notice *client.Record) {
+	if notice.Deleted() {
+		delete(c.notices, string(notice.Key))
+		return
+	}
 	if c.notices == nil {
 		c.notices = map[string]uint64{}
 	}
