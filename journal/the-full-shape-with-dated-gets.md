@@ -120,3 +120,71 @@ The same switches ran on 32 cores, for 2 or 3 s each, twice. The first run of th
 On the thin load a follower needs 3 ms from reading an entry to its vouch with any setting, and only 0.6 of those before it asks the shared device for a sync. So small unions keep their timetables.
 
 Two runs at the full shape were void. New processes had met those of the run before, which had the same charter, and rightly refused shards that had gone back.
+
+## Beside the last release
+
+These ran in turns on a third set of machines, for 60 s each with default settings. Today's build is f9cedf1c. Hosts withheld 5 to 8% of the servers' time, so no p99 here is what calm machines would give. Figures are of the median gateway.
+
+| | Median get, ms | Gets' p99 | Median write | Writes' p99 | The probe's write: median, p99 | Failed | At home at the end | Servers' cores |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Today | 40 | 159 | 40 | 159 | 11, 63 | 0 | 1,762 | 57 |
+| ead48d02 | 45 | 177 | 59 | 226 | 12, 84 | 0 | 1,634 | 53 |
+| Today | 40 | 162 | 40 | 165 | 10, 87 | 1,571, at one gateway | 1,528 | 56 |
+| ead48d02 | 41 | 128 | 56 | 157 | 11, 77 | 0 | 1,775 | 52 |
+| Today | 31 | 119 | 31 | 122 | 9, 49 | 0 | 1,942 | 56 |
+| ead48d02 | 40 | 144 | 56 | 185 | 10, 62 | 0 | 1,801 | 52 |
+| Eight gateways, 40 s: today | 47 | 162 | 46 | 165 | 12, 76 | 411,112, at one | 1,700 | 55 |
+| Eight gateways: ead48d02 | 40 | 112 | 51 | 131 | 11, 63 | 803,463, at two | 1,900 | 52 |
+
+Of the eight, those that failed had 21 to 47% withheld. An earlier run with eight had a quarter withheld on average, and failed 14%.
+So a dated get now takes no longer than a direct one did, and a write a third less. **The aim of twice the probe is missed:** the median is 3.5 to 3.8 times the probe's write, and the p99 1.9 to 2.5 times. Against the probe's get they are about 8 and 5 times.
+
+## The table after
+
+This is f9cedf1c with timers, over 17 s, as [before](#the-table-before).
+
+| Phase, ms | Typical call | Slowest 1% | Half of the machines | 90% | The last |
+|---|--:|--:|--:|--:|--:|
+| **A get** (limit 4.5, and 34) | **35** | **237** | 35 | 47 | 125 |
+| **A write** (limit 9.6, and 67) | **33** | **237** | 35 | 44 | 118 |
+| From sending it to its receipt | 30 | 188 | 30 | 37 | 99 |
+| A frame's wait for a server's step, three times | 3.0 | 56 | 3.4 | 4.6 | 10 |
+| At the leader, from that step to sending the entry | 1.2 | 13 | 1.2 | 2.2 | 6.1 |
+| At a follower, from its step to its vouch | 2.8 | 39 | 2.8 | 6.1 | 44 |
+| Of that, a sync | 0.9 | 9 | 1.1 | 2.0 | 3.8 |
+| At the leader, from its step to the reply | 1.3 | 14 | 1.3 | 2.4 | 5.8 |
+| At the leader, from its entry to three vouches | 14 | 84 | 14 | 21 | 33 |
+| A wait for the gateway's step, twice | 2.1 | 37 | 2.4 | 3.8 | 9.2 |
+
+| Share of the processors' time | Computing | Sending: the kernel and the tunnel | Waiting for the disk | Idle | Withheld | The probe |
+|---|--:|--:|--:|--:|--:|--:|
+| The 90% of the servers' machines that are least full | 24% | 32% | 5% | 33% | 4% | 2% |
+| The other tenth | 25% | 30% | 5% | 19% | 19% | 2% |
+| The 90% of the gateways' machines | 22%, and 14% for the load | 23% | 0 | 35% | 3% | 3% |
+| The other tenth | 22%, and 14% | 13% | 0 | 19% | 29% | 3% |
+
+Of a typical call's 34 ms, about 13 are waits for five steps, 9 are the network, and 8 are work and the waits for a processor within it. The rest is the slower of two followers.
+The last ones are still those whose hosts withhold time. At the median gateway the p99 was 133 ms.
+
+## Ten minutes, and a firm's death
+
+The firm's 30 servers and its councillor were killed at second 300, and started at 360. Each figure is the writes' p99 in the median gateway's median second, for half a minute.
+
+| | p99, ms | The probe's | Gateways that failed a call |
+|---|---|---|---|
+| The first five minutes | 229, 246, 229, 127, 115, 172, 147, 180, 295, 197 | 111 at first, then 41 to 61 | At most 3 in a half minute |
+| While it was down | 1,016, 360 | 45, 41 | **32,** 6 |
+| After its start | 311, 344, 590, 590, 205, 246, 393, 508 | 47 to 78 | **23,** 0, **18,** 2, 1, 1, 5, 0 |
+
+43,464 calls failed, of 114 million, and no answer was wrong. **So the p99 did grow, and the death did fail calls.** The slowest call of a half minute grew from about 1 s to 3 to 5 s before the kill.
+
+A second run, of five minutes on calmer hosts, logged every complaint, epoch and slow call. Its p99 stayed at 106 to 188 ms, the kill failed no call, and the return failed 224.
+We read its two longest stalls, of 6.4 and 4.8 s. In both, one server had fallen behind, and both other members complained of it within about a second. **But the next epoch came only 3.5 and 6 s later.**
+In the longer one the slow server was a neighbour of a returning one, which then took its seat. Our guess is that the others waited for the newcomer to catch up, and that dated gets have made that longer, with three times as many entries. That was not checked, and nothing was changed.
+
+## What stands in the way
+
+1. **The machines have no room for shorter rounds.** Rounds of 3 ms took the median only to 30 ms, with leaders in the middle, and no rounds took it to 70. The tunnel and the kernel take a third of each machine, and saving packets gives little of that back.
+2. **A dated get is an ordered call.** Its limit is the probe's write, which is already twice the probe's get.
+3. **A call waits for the slowest of three machines,** and a tenth of them lose a fifth or more of their time. They stall and then have a backlog, which the probe has not.
+4. **Replacing a slow member can take seconds,** as above.

@@ -1,6 +1,6 @@
 # Where the time goes at the full shape
 
-> **Current.**
+> **Partly superseded** by [the-full-shape-with-dated-gets.md](the-full-shape-with-dated-gets.md): gets are now dated, and a large union has shorter rounds.
 
 ## The questions that one machine has left
 
