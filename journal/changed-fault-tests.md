@@ -170,6 +170,8 @@ The change can stay, as how crowded a machine is makes a poor test. `TestFollowe
 
 **`TestAReceiptIsAuditedThoughItsLeaderHasBeenDrained`** failed 2 times in 39 on two crowded cores, before its audit. Another server than usual had led the put, and the charter refused to drain a firm's only server. Each firm now has two. A second reader found it as strict.
 
+**A second reader checked the flood's test and the simulator's answers.** The test is stricter: it keeps its seed, load and limits, and 5 of its 12 latencies fail without the mend. The simulator is as strict, but answers now have bandwidth of their own in the storms that limit it.
+
 **Three tests that each failed once on a crowded machine did not fail again,** so they are unchanged and the causes are unknown. They ran up to ten at once on two cores, and some runs were frozen again and again for up to 1.2 s.
 `TestWhatIsReadableIsReadWhileAnAmendmentSpreads` passed about 190 times, `TestNoArchiveIsExportedAtARevisionThatARestoreHasLost` 140, and `TestToolsRandomProgramsWithLeasesAndRangesGetEtcdsAnswers` 90, each with a new seed.
 
