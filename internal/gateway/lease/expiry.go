@@ -76,8 +76,8 @@ func (b *Book) follow(ctx context.Context, e Expiry) error {
 	}
 	mayRest := b.timer()-began < slowListing
 	if b.take(records, revision, true) == 0 {
-		if err := b.dropNotices(ctx); err != nil || mayRest {
-			return err
+		if b.dropNotices(ctx, e); mayRest {
+			return nil
 		}
 	}
 	beginning, cancel := context.WithTimeout(ctx, patience)
@@ -109,8 +109,8 @@ func (b *Book) follow(ctx context.Context, e Expiry) error {
 			records = append(records, batch.Changes[i].Record)
 		}
 		if b.take(records, batch.Through, false) == 0 {
-			if err := b.dropNotices(ctx); err != nil || mayRest {
-				return err
+			if b.dropNotices(ctx, e); mayRest {
+				return nil
 			}
 		}
 		for _, batches := range heard {

@@ -82,17 +82,19 @@ func noticeOf(late map[ID]uint64) (notice []byte) {
 }
 
 // dropNotices deletes the notices that have been heeded. It is for when the firm has no lease, so that none is left of those that they name.
-func (b *Book) dropNotices(ctx context.Context) error {
+// It waits for nothing, since a new lease must be followed before its renewals can be late.
+func (b *Book) dropNotices(ctx context.Context, e Expiry) {
 	var spent map[string]uint64
 	b.changeCount(func(c *countdown) { spent, c.notices = c.notices, nil })
 	for key, revision := range spent {
-		deleting, cancel := context.WithTimeout(ctx, patience)
-		_, err := b.client.Do(deleting, client.Op{Kind: client.Delete, Key: []byte(key), If: true, Expect: revision})
-		if cancel(); err != nil {
-			return err
-		}
+		b.expiring.Go(func() {
+			deleting, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			if _, err := b.client.Do(deleting, client.Op{Kind: client.Delete, Key: []byte(key), If: true, Expect: revision}); err != nil {
+				e.Logger.Debug("cannot delete a notice of late renewals yet", "error", err)
+			}
+		})
 	}
-	return nil
 }
 
 // heed counts the leases in a notice again, unless that has been heeded before.
