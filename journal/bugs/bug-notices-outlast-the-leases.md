@@ -10,6 +10,7 @@ Found by `blackbox -only lease-cuts`, when CI drew it.
 
 **Fix.** A gateway that finds its firm with no lease deletes the notices that it has seen, each only if it is unchanged. No lease that they name is left then.
 At first it waited for those deletes. An independent, model-run tester saw in the code that an overload could then keep it from following a new lease, so they now run beside that.
+That change forgot a notice whose delete had failed. A gateway that goes on watching never lists it again, so it now keeps the notice and tries at its next batch, unless the delete was denied.
 A firm with a quota keeps one empty record, its beacon, since that could not be written again at the quota.
 
-**Test.** `TestNoRecordOfALateRenewalOutlastsTheFirmsLeases`, and the scenario as it was.
+**Test.** `TestNoRecordOfALateRenewalOutlastsTheFirmsLeases`, `TestANewLeaseIsFollowedWhileAnOldNoticeIsDeleted`, `TestANoticeIsDeletedAgainIfThatHasFailed`, and the scenario as it was.

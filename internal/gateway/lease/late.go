@@ -92,9 +92,20 @@ func (b *Book) dropNotices(ctx context.Context, e Expiry) {
 			defer cancel()
 			if _, err := b.client.Do(deleting, client.Op{Kind: client.Delete, Key: []byte(key), If: true, Expect: revision}); err != nil {
 				e.Logger.Debug("cannot delete a notice of late renewals yet", "error", err)
+				if !errors.Is(err, client.ErrDenied) {
+					b.changeCount(func(c *countdown) { c.noteNotice(key, revision) }) // a gateway that goes on watching would not see it again
+				}
 			}
 		})
 	}
+}
+
+// noteNotice remembers a notice that has been heeded, unless a later one of its gateway has.
+func (c *countdown) noteNotice(key string, revision uint64) {
+	if c.notices == nil {
+		c.notices = map[string]uint64{}
+	}
+	c.notices[key] = max(c.notices[key], revision)
 }
 
 // heed counts the leases in a notice again, unless that has been heeded before.

@@ -24,6 +24,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/tuning"
 	"quayside.example/ledgerwatch/reference"
@@ -58,9 +59,19 @@ type Committer interface {
 	Commit(client.Txn) (*client.TxnResult, error)
 }
 
+// A store is what a [Book] needs of its [client.Client].
+type store interface {
+	Charter() *charter.Charter
+	Isolation() client.Isolation
+	Do(context.Context, client.Op) (*client.Result, error)
+	Range(context.Context, client.Range) (*client.Listing, error)
+	Page(context.Context, charter.Shard, reference.Query, string) (*export.Page, error)
+	Watch(context.Context, client.Feed) (*client.Watcher, error)
+}
+
 // A Book is one gateway's access to its firm's leases. It is safe for concurrent use.
 type Book struct {
-	client      *client.Client
+	client      store
 	self        *charter.Member
 	prefix      string // of all the firm's keys for leases
 	terms, keys string
