@@ -643,6 +643,21 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-h3445-councillors-that-start-too-soon.md](bug-h3445-councillors-that-start-too-soon.md): a councillor keeps its votes in each rival successor apart.
 - [bug-h3447-a-restore-outlasts-its-hour.md](bug-h3447-a-restore-outlasts-its-hour.md): the manual and `torn` took a restore to lapse a lease too soon.
 - [bug-h3448-go-programs-at-the-switch.md](bug-h3448-go-programs-at-the-switch.md): no upgrade step said to rebuild Go programs.
+- [bug-full-network-stops-all-service.md](bug-full-network-stops-all-service.md): open; the queue grows on after the load has ended.
+- [bug-refills-fail-calls.md](bug-refills-fail-calls.md): open; a quarter of the calls failed on three full cores.
+- [bug-waiting-adds-take-room.md](bug-waiting-adds-take-room.md): open; they take up to six times the disk.
+- [bug-stopped-shards-fail-other-payments.md](bug-stopped-shards-fail-other-payments.md): open; the failover on full cores is the suspect.
+- [bug-slow-rounds-refuse-transactions.md](bug-slow-rounds-refuse-transactions.md): open; slow syncs refuse every transaction across shards.
+- [bug-fast-timer-behind-a-cut.md](bug-fast-timer-behind-a-cut.md): open; it waits until the others have caught up.
+- [bug-four-firms-stop-after-a-lease.md](bug-four-firms-stop-after-a-lease.md): open; peers pass on the time, but no lease.
+- [bug-slow-to-let-go-without-councillors.md](bug-slow-to-let-go-without-councillors.md): open; it takes 3.5 s to notice.
+- [bug-frozen-gateway-holds-calls.md](bug-frozen-gateway-holds-calls.md): open; only the caller can notice.
+- [bug-watch-resumes-without-memory.md](bug-watch-resumes-without-memory.md): open; its program must watch again.
+- [bug-floor-and-pool-are-refused-late.md](bug-floor-and-pool-are-refused-late.md): open; no door shuts for them.
+- [bug-payments-fall-beside-an-abandoning-gateway.md](bug-payments-fall-beside-an-abandoning-gateway.md): open; seen once, and not traced.
+- [bug-payments-cost-a-fifth-more.md](bug-payments-cost-a-fifth-more.md): open; so more fail on a crowded host.
+- [bug-refusals-outlast-an-overload.md](bug-refusals-outlast-an-overload.md): open; seen only on a crowded host.
+- [bug-archives-lag-and-cost.md](bug-archives-lag-and-cost.md): open; 6 to 17% more processor time, and a lag of over three seconds.
 
 ## Shared rules, and smaller mends
 

@@ -22,3 +22,5 @@
 That leaves a balance of over 2⁶¹, several firms together, and 2³⁸ small adds. Balanced books prevent all three, as a credit then needs a debit.
 
 **Tests.** `TestACallerThatMayOnlyAddCannotMakeAnAccountOverflow`. It fails without the mend, as its marked twin for rules 5 shows.
+
+That twin is `TestUnderRules5ACallerThatMayOnlyAddCannotMakeAnAccountOverflow`.

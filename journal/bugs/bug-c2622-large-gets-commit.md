@@ -1,6 +1,6 @@
 # C2622: transactions that got too much were made, and took gigabytes
 
-> **Current.** Fixed.
+> **Current.** Fixed for one shard. Open for many.
 
 **Found by** an independent, model-run test of the fixes to transactions.
 
@@ -15,3 +15,5 @@
 **Left.** The limit is for each shard, as at 13fd760d. Gets on many shards can still come to 128 MiB, which a gateway counts only once it has them.
 
 **Tests.** `TestATransactionThatWouldGetTooMuchHasNoEffect`, `TestGetsAreTooLargeOnlyInTheBranchThatIsTaken`.
+
+`TestATransactionGetsNoMoreFromManyShardsThanFromOne` is marked. Three shards send the client 7.9 MiB.

@@ -13,3 +13,5 @@
 **Cost.** An eighth of the data, up to 64 MiB. A fixed size would have taken 15 GB from a trial of 240 empty servers. A directory of an earlier release has no reserve until it has been opened with room. If the disk fills again with no garbage freed, the next start fails as before.
 
 **Tests.** `TestADiskWithNothingFreeOpens`, `TestTheReserveGrowsWithTheDataToOneFile`.
+
+`TestADiskWithNothingFreeAndNoReserveOpens` is marked, for the directory of an earlier release.

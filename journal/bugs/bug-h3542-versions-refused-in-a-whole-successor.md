@@ -10,4 +10,4 @@
 
 **Tried.** It went by `ranking.LossyRestores`, as its other check of versions does. But a successor from old snapshots of disks can pass for whole, and a guard on a lost version then overwrote a write (L3546). That is worse, so the fix was undone.
 
-**Test.** `TestVersionsAreComparedInAWholeSuccessorUnderEarlierRules` is marked.
+**Test.** `TestVersionsAreComparedInAnEarlyUnionsWholeSuccessor` is marked.

@@ -8,4 +8,4 @@
 
 **Cause,** by reading. That refusal goes by the charter alone. [H3523's fix](bug-h3523-a-voided-restore-refuses-guards.md) did not reach it.
 
-**Test.** `TestVersionsAreComparedAfterAVoidedRestoreUnderEarlierRules` is marked.
+**Test.** `TestVersionsAreComparedAfterAnEarlyRestoreThatWasVoided` is marked.

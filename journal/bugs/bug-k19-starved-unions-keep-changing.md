@@ -50,3 +50,6 @@ Rows two to five were measured two or more at a time, each by its own count. In 
 **Tests.** `TestAServerThatIsLateWithItsStatusIsAskedForNoOther`, `TestAComplaintWhoseWithdrawalIsQueuedCostsNoSeat`, `TestNoReceiptIsAskedForThatIsOnlyQueued`,
 `TestStalledShardsAreAskedAboutInFewFrames` and `TestAnswersThatAreAllSlowHaveTheCouncilPolledSeldom`.
 `TestAStarvedUnionSettlesAfterAPause` wants 2,000 shards on one core home within 30 s, and is expected to fail. It runs only with `LEDGERWATCH_STARVED=1`, as the outcome depends on that core's speed.
+
+`TestOneCrashAmongFullServersCostsNoOtherItsSeats` is marked, and runs in simulated time. It shows what [7,500 seats on each server](../verdicts-on-settling.md#7500-seats-on-each-server) did, with 38 seats on servers that are 200 times as slow.
+After one crash, 11 to 13 shards of 100 unseated a sound server at each of three seeds. With no crash none did. At five calls a second in place of three, they did so with no crash too.

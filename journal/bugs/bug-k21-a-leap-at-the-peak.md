@@ -12,3 +12,5 @@ Two more runs of a minute, with eight servers and 16,000 calls a second on four 
 The first guesses, a compaction or the host's write-back after 28 s, need the peak's volume of writes, and so were not tested by these.
 
 **Test.** None, as it has not been reproduced. The simulator has neither of those, and a stall that a test makes itself would show nothing.
+
+**Undated gets after a stall** are [a suspect](../verdicts-on-settling.md). In the simulator, four slow servers carried 80 and 95% of their capacity, and all paused for a second. No call failed. With syncs of 340 ms for 3 s, calls failed for at most 2 s afterwards. So the simulator does not show it.

@@ -15,4 +15,4 @@ We did not keep the change. It can only shorten each delay, and it lets any serv
 **Why no fix is whole.** A compared key must stay as it is until its transaction is decided, or the result is not serializable. A slow client or server sends the same messages as an honest one on a slow link.
 Any time-out that spares the honest one is therefore the rogue's to use.
 
-**Test.** `TestAReaderThatNeverFinishesHoldsUpNoPayment` shows the lock.
+**Test.** `TestAReaderThatNeverFinishesHoldsUpNoPayment` shows that a lock ends while its decider serves. `TestAReaderWhoseDeciderIsStoppedHoldsUpNoWrite` is marked, and [has no fix](../doors-and-shares.md#verdicts-on-the-other-suspicions).

@@ -19,4 +19,4 @@ An adopted disk keeps that epoch, and a successor checks it by its predecessor's
 So before rules 4, and in the successor of such a union, a server that is not full still supplies any candidate while two members are silent or lack the records.
 To refuse there was tried. With candidates that show no seat, `TestTwoStandInsHaveEveryWriteBetweenThem` and `TestScatteredCopiesSurviveTwoLostDisks` failed: the last records never met the ledger, and the shard stayed down.
 
-**Tests.** `TestAMemberThatIsCutOffShowsNoOutsiderTheLedger`, `TestAStandInThatIsCutOffShowsNoOutsiderTheLedger`, `TestAStandInOfASuccessorShowsNoOutsiderTheLedger`, and for the other side `TestASuccessorSuppliesAServerThatSatInItsPredecessor`, `TestAnAdoptedDiskKeepsItsLastSeat` and `TestScatteredCopiesSurviveTwoLostDisks`. `TestAStandInShowsNoOutsiderTheLedgerUnderEarlierRules` is marked.
+**Tests.** `TestAMemberThatIsCutOffShowsNoOutsiderTheLedger`, `TestAStandInThatIsCutOffShowsNoOutsiderTheLedger`, `TestAStandInOfASuccessorShowsNoOutsiderTheLedger`, and for the other side `TestASuccessorSuppliesAServerThatSatInItsPredecessor`, `TestAnAdoptedDiskKeepsItsLastSeat` and `TestScatteredCopiesSurviveTwoLostDisks`. `TestAStandInOfAnEarlyUnionsSuccessorShowsNoOutsiderTheLedger` is marked.

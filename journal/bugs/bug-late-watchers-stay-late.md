@@ -11,3 +11,5 @@
 **Tests.** `TestAWatcherWhoseBatchesTakeLongerThanAStepKeepsUp` fails without the first. `TestALateWatcherGetsWhatLiesBeforeALock` fails if the watcher does not go back when a lock holds it up.
 
 **Cost.** While a transaction's lock stays, a late watcher gets the last second before it a second or two later than it did.
+
+**Open.** On a crowded host the margin at 40,000 writes a second is thin, and watchers still fall behind. Only [the benchmark](../../docs/performance.md#listings-and-watches) shows that, as the simulator charges nothing for walking a shard's changes.

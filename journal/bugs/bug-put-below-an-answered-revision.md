@@ -12,4 +12,4 @@
 
 **What is left.** A get is undated if its gateway lacks the time, as gets must go on then, or if its caller asks for that.
 
-**Tests.** `TestNoLeaderLandsAPutBelowARevisionAfterADatedGetHasMissedIt`. Its twin for an undated get is marked.
+**Tests.** `TestNoLeaderLandsAPutBelowARevisionAfterADatedGetHasMissedIt`. Its twin, `TestNoLeaderLandsAPutBelowARevisionAfterAnUndatedGetHasMissedIt`, is marked.

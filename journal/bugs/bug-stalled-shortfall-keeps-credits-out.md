@@ -12,3 +12,5 @@
 The model of transactions has no ceilings, and was not changed.
 
 **Tests.** `TestAStalledShortfallKeepsCreditsOutOnlyUntilItsDeadline`. `TestNoCreditMakesAnUndecidedShortfallFalse` expected the ceiling a minute later. It still does under rules 4 and 5, and under rules 6 the new test expects it up to the deadline.
+
+`TestUnderRules5AStalledShortfallKeepsNoCreditOut` is marked, as the results of rules 5 cannot change.

@@ -14,3 +14,5 @@ Small frames no longer take their connections out of sweeps, which had over half
 **Cost, and what failed.** See [the design](../one-bound.md). Refusals take processor time too, so at three times its capacity the gateway serves 47 to 89% of it.
 
 **Tests.** `TestManyLineupsQueueNoMoreThanIsAnswered`, `TestAClientSweepsSmallFramesThatAreNotRoutineWithinTheirFirmsPlaces`, and those of `internal/window/bound_test.go`.
+
+**No marked test** shows the late refusals. The client's entrance makes them, and the simulator runs the session without it.

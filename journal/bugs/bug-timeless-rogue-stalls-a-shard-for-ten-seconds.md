@@ -28,3 +28,5 @@ The first mend alone made the second cause likelier: one seed at 100 ms went to 
 Which cause took the last 4 s of the real run is not known, as its logs were not found.
 
 **Tests.** `TestALeaderWithoutTheTimeLosesItsSeatWithTheLead` and `TestFollowersWhoseDisksStallStillReplaceALeaderWithoutTheTime`.
+
+`TestALeaderWithoutTheTimeStallsItsShardOnlyOnce` is marked. With quick disks the first stall took 4.4 s, and four more took 2.7 to 2.9 s each.
