@@ -235,6 +235,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [last-whole-checks.md](last-whole-checks.md): new seeds broke row 63, and two mends had gaps.
 - [whole-check-at-58aba20a.md](whole-check-at-58aba20a.md): 173 scenarios broke no row, four had gone stale, and some promises have no row.
 - [two-whole-checks.md](two-whole-checks.md): two runs of every scenario, what broke, and where the judge is lenient.
+- [tests-that-fail-by-chance.md](tests-that-fail-by-chance.md): what tests of real unions took for granted, and how that was found.
 - [tests-on-two-cores.md](tests-on-two-cores.md): why `go test ./...` plays only some simulated seeds, and CI all.
 - [payments-from-outside.md](payments-from-outside.md): how the check judges payments, snapshots and watches, and what the lab cannot play.
 - [deploying.md](deploying.md): trying the systemd units and the dashboard, and what is still untried. *Partly superseded.*

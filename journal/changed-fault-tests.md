@@ -176,3 +176,15 @@ The change can stay, as how crowded a machine is makes a poor test. `TestFollowe
 `TestWhatIsReadableIsReadWhileAnAmendmentSpreads` passed about 190 times, `TestNoArchiveIsExportedAtARevisionThatARestoreHasLost` 140, and `TestToolsRandomProgramsWithLeasesAndRangesGetEtcdsAnswers` 90, each with a new seed.
 
 **`TestAFloodFailsNoOtherFirmsPaymentsThatNeedALock`** [passed by luck](bugs/bug-flood-starves-others-locks.md). It now plays its old latency and eleven more, with the same load, seed and limits. It awaits a second reading.
+
+## Tests that failed by chance
+
+[The causes](tests-that-fail-by-chance.md) have a page of their own. No load, seed or promised limit has changed.
+
+| Test | What it took for granted | Now |
+|---|---|---|
+| All that use `labtest.InProcess`, above all those of `backup` | That only its own faults move a seat | That is so, until it loses frames |
+| `TestEtcdsAPIGivesAReceiptWhenAsked`, `TestAReceiptIsWithheldOnlyIfItShowsAHiddenRecord` | That a transaction which only reads is never put to a vote | Each waits for a snapshot, and demands the same of it |
+| `TestARunningUnion` | That just one seat is away after a drain | It waits for that |
+| `TestToolsLockAndLease` | That `etcdctl` takes its time-out from the environment | The same minute, as a flag |
+| `TestNoRecordOfALateRenewalOutlastsTheFirmsLeases`, `TestAtTheQuotaNoGatewayEndsAnyOfManyLeasesWhoseRenewalsWaitAtAnother` | That the scene is set within a lease's term | Renewals are held from before the grant |

@@ -153,7 +153,7 @@ func amendWhileServing(sh, whole shell, stop map[string]func()) {
 		sh.want(0, "charter publish "+path+" --key c2.key --timeout 1m", "servers have amendment 1")
 		sh.want(0, "charter check "+path, "up to amendment 1")
 	}
-	sh.want(0, "charter fetch old.json --key c2.key", "1 of the 3 seats are not at home")
+	sh.until("charter fetch old.json --key c2.key", says("1 of the 3 seats are not at home")) // a stall may have moved another for a while
 	stop["s5"] = whole.background("serve --charter old.json --key s5.key --data s5")
 	sh.until("charter fetch old.json --key c2.key", says("Every seat is at home"))
 	stop["s1"]()

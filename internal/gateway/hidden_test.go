@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"net/url"
@@ -19,6 +20,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -185,7 +187,17 @@ func TestAReceiptIsWithheldOnlyIfItShowsAHiddenRecord(t *testing.T) {
 		`{"if": [{"key": "own/cash", "value": "5"}], "then": [{"add": "hid/cash", "by": "1"}]}`:                                           true,
 		`{"if": [{"key": "hid/cash", "create_revision": "0", "is": ">"}]}`:                                                                false,
 	} {
-		if got := p.ask("POST /v1/txn " + txn); got.code != 200 || strings.Contains(got.body, `"receipt"`) != want {
+		var got response
+		// If a third member is late, the shard votes on a transaction that only reads. A vote shows no record, so its receipt is given.
+		eventually(t, "no shard votes on a transaction that only reads", func() bool {
+			got = p.ask("POST /v1/txn " + txn)
+			var answer gateway.TxnAnswer
+			must(0, json.Unmarshal([]byte(got.body), &answer))
+			receipt, _ := evidence.Decode(u.Charter.Union(), answer.Receipt)
+			_, isVote := receipt.(*evidence.TxnReceipt)
+			return want || !isVote
+		})
+		if got.code != 200 || strings.Contains(got.body, `"receipt"`) != want {
 			t.Errorf("%s: got %d %.200s", txn, got.code, got.body)
 		}
 	}

@@ -292,7 +292,9 @@ func TestToolsLockAndLease(t *testing.T) {
 	labtest.Tool(t, "etcdctl")
 	_, g := serving(t, 4)
 	door{t, g}.want(200, "PUT", "/v1/kv/warm", "")
-	out := runTool(t, "export ETCDCTL_COMMAND_TIMEOUT=1m ETCDCTL_DIAL_TIMEOUT=1m ETCDCTL_ENDPOINTS="+g.EtcdAddress()+`
+	// Most commands of etcdctl 3.4 set their deadline before they read the environment, so only a flag changes it.
+	out := runTool(t, "export ETCDCTL_ENDPOINTS="+g.EtcdAddress()+`
+		etcdctl() { command etcdctl --command-timeout 1m --dial-timeout 1m "$@"; }
 		id=$(etcdctl lease grant 600 | cut -d' ' -f2)
 		etcdctl put job/1 v --lease $id; etcdctl put job/2 v
 		etcdctl lease keep-alive --once $id; etcdctl lease timetolive --keys $id; etcdctl lease list; etcdctl lease revoke $id

@@ -145,8 +145,9 @@ func TestNoGatewayEndsALeaseWhoseRenewalWaitsAtAnother(t *testing.T) {
 func TestNoRecordOfALateRenewalOutlastsTheFirmsLeases(t *testing.T) {
 	t.Parallel()
 	_, g := serving(t, 1)
-	held := must(dial(t, g, nil).Grant(t.Context(), 2)).ID
-	release := g.HoldRenewal(int64(held))
+	const held = 1
+	release := g.HoldRenewal(held) // first, so that so short a lease cannot end before
+	must(pb.NewLeaseClient(dial(t, g, nil).ActiveConnection()).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: held, TTL: 2}))
 	records := func() string { return door{t, g}.want(200, "GET", "/v1/range?prefix="+charter.LeasesPrefix, "").body }
 	eventually(t, "the renewal is told to be late", func() bool { return strings.Contains(records(), "term/late/") })
 	release(true)
@@ -187,17 +188,15 @@ func TestAtTheQuotaNoGatewayEndsAnyOfManyLeasesWhoseRenewalsWaitAtAnother(t *tes
 	const term, many = 8, 100
 	must(other.Grant(ctx, anHour)) // so that it follows the leases
 	var granting sync.WaitGroup
+	var releases []func(bool)
 	for id := range int64(many) {
+		releases = append(releases, g.HoldRenewal(1+id)) // first, so that none ends while the others are granted
 		granting.Go(func() {
 			must(pb.NewLeaseClient(c.ActiveConnection()).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: 1 + id, TTL: term}))
 		})
 	}
 	granting.Wait()
 	useUpQuota(t, c)
-	var releases []func(bool)
-	for id := range int64(many) {
-		releases = append(releases, g.HoldRenewal(1+id))
-	}
 	count := func() int { return len(must(other.Leases(ctx)).Leases) }
 	for range 2 * term {
 		if time.Sleep(time.Second); count() != 1+many {

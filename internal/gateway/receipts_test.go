@@ -46,21 +46,28 @@ func TestEtcdsAPIGivesAReceiptWhenAsked(t *testing.T) {
 			t.Errorf("the receipt of a %v at %d is for %+v: %+v", op, header.Revision, request, result)
 		}
 	}
+	receipt := func() evidence.Item {
+		return must(evidence.Decode(u.Charter.Union(), must(base64.StdEncoding.DecodeString(trailer.Get(gateway.ReceiptMetadata)[0]))))
+	}
 	signedAsTxn := func(header *pb.ResponseHeader) {
 		t.Helper()
-		receipt := must(evidence.Decode(u.Charter.Union(), must(base64.StdEncoding.DecodeString(trailer.Get(gateway.ReceiptMetadata)[0])))).(*evidence.TxnReceipt)
-		if outcome, _, err := receipt.Open(charter.NewChecker(u.Charter)); err != nil || outcome.Revision != uint64(header.Revision) {
+		if outcome, _, err := receipt().(*evidence.TxnReceipt).Open(charter.NewChecker(u.Charter)); err != nil || outcome.Revision != uint64(header.Revision) {
 			t.Errorf("the receipt of a Txn at %d says %+v (%v)", header.Revision, outcome, err)
 		}
 	}
 	signed(reference.Put, must(kv.Put(ctx, &pb.PutRequest{Key: key}, grpc.Trailer(&trailer))).Header)
 	signedAsTxn(must(kv.Put(ctx, &pb.PutRequest{Key: key, PrevKv: true}, grpc.Trailer(&trailer))).Header)
 	signed(reference.Get, must(kv.Range(ctx, &pb.RangeRequest{Key: key}, grpc.Trailer(&trailer))).Header)
-	read := must(kv.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{{Key: key}}}, grpc.Trailer(&trailer))).Header
-	snapshot := must(evidence.Decode(u.Charter.Union(), must(base64.StdEncoding.DecodeString(trailer.Get(gateway.ReceiptMetadata)[0])))).(*evidence.Snapshot)
-	if _, err := snapshot.Open(charter.NewChecker(u.Charter)); err != nil || uint64(snapshot.Txn.Deadline) != uint64(read.Revision) || len(snapshot.Keys[0].Rows) != 1 {
-		t.Errorf("the receipt of a Txn that reads at %d says %+v (%v)", read.Revision, snapshot, err)
-	}
+	eventually(t, "a Txn that only reads has a snapshot for its receipt", func() bool {
+		read := must(kv.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{{Key: key}}}, grpc.Trailer(&trailer))).Header
+		snapshot, ok := receipt().(*evidence.Snapshot)
+		if !ok { // the third member was late, so the shard has voted
+			signedAsTxn(read)
+		} else if _, err := snapshot.Open(charter.NewChecker(u.Charter)); err != nil || uint64(snapshot.Txn.Deadline) != uint64(read.Revision) || len(snapshot.Keys[0].Rows) != 1 {
+			t.Errorf("the receipt of a Txn that reads at %d says %+v (%v)", read.Revision, snapshot, err)
+		}
+		return ok
+	})
 	signed(reference.Delete, must(kv.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: key}, grpc.Trailer(&trailer))).Header)
 	if must(kv.Put(t.Context(), &pb.PutRequest{Key: key}, grpc.Trailer(&trailer))); len(trailer.Get(gateway.ReceiptMetadata)) > 0 {
 		t.Error("a receipt came unasked")

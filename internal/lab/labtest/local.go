@@ -27,6 +27,9 @@ import (
 // A Local is a union whose real servers and councillors run in the test's own process, on loopback and on real disks.
 // It needs no program to be built. Its names and keys are those of [chartertest], but for the councillors'
 // keys, which are made in their folders. Each of its methods ends the test if it fails.
+//
+// A busy machine moves no seat in it: a server is replaced only if the test has stopped it, or it is exposed or evicted.
+// That ends with the first [Local.Lose], after which servers judge each other as the program's do.
 type Local struct {
 	Charter *charter.Charter // with every amendment that Amend has made
 	// Archives are the directories of the servers that are to keep one, from their next start.
@@ -37,6 +40,7 @@ type Local struct {
 	log     *slog.Logger
 	running map[string]func() // what stops each member
 	watcher *client.Client
+	sound   sync.Map // has the ID of each server that runs, or is about to
 	isLost  atomic.Pointer[func(string, frame.Frame) bool]
 	change  atomic.Pointer[func(string, frame.Frame) frame.Frame]
 }
@@ -59,6 +63,9 @@ func InProcess(t testing.TB, firms, servers, clients, shards int, edit ...func(*
 func (l *Local) Found(c *charter.Charter) {
 	l.t.Helper()
 	l.Charter = c
+	for _, id := range c.Servers() {
+		l.sound.Store(id, true)
+	}
 	for _, id := range slices.Concat(l.Charter.Councillors(), l.Charter.Servers()) {
 		l.Start(l.Charter.Member(id).Name)
 	}
@@ -105,9 +112,14 @@ func (l *Local) Start(names ...string) {
 			})
 		default:
 			archive := l.Archives[name]
-			l.running[name] = start(l.t, func(ctx context.Context) error {
+			l.sound.Store(m.ID, true)
+			stop := start(l.t, func(ctx context.Context) error {
 				return backup.Run(ctx, server.Config{Charter: c, Key: chartertest.KeyOf(c, m.ID), Dir: dir, Archive: archive, CacheBytes: 16 << 20, Logger: log, NewCore: l.lossyCore(name)})
 			})
+			l.running[name] = func() {
+				l.sound.Delete(m.ID)
+				stop()
+			}
 		}
 	}
 }

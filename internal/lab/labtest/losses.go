@@ -1,9 +1,11 @@
 package labtest
 
 import (
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/internal/server/member"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
@@ -35,9 +37,15 @@ type lossyNode struct {
 func (l *Local) lossyCore(name string) func(server.Setup) (server.Core, error) {
 	return func(setup server.Setup) (server.Core, error) {
 		setup.Host = alteringHost{setup.Host, l, name}
+		setup.Interpose = func(s *member.Server) { s.IsSound = l.isSound }
 		node, err := server.NewNode(setup)
 		return lossyNode{node, l, name}, err
 	}
+}
+
+func (l *Local) isSound(server charter.ID) bool {
+	_, runs := l.sound.Load(server)
+	return runs && l.isLost.Load() == nil
 }
 
 func (n lossyNode) Handle(from transport.Peer, f frame.Frame) {

@@ -29,6 +29,9 @@ const (
 
 var slowness = []string{stalls, vouchesLag, vouchesLagToo}
 
+// guilty is the one ground that a slow machine cannot give.
+const guilty = "it is exposed or evicted"
+
 // complain finds the servers of which this member has cause to complain, at first hand. While the shard works,
 // it looks only at its members, its home and those that it has asked, so that the loss of a spare server costs nothing.
 func (s *standing) complain(now policy.Lineup, at time.Duration) {
@@ -54,6 +57,9 @@ func (s *standing) complainOf(places policy.Set, lineup policy.Lineup, now time.
 		isAlone := lineup.Seats.Has(i) && (p.is(closing.Alone) || p.isSudden) && !p.seenAlone && !s.isAlone
 		p.seenAlone = p.seenAlone || isAlone
 		ground := s.ground(i, lineup, now)
+		if isSound := s.m.srv.IsSound; isSound != nil && ground != guilty && isSound(p.id) {
+			ground = ""
+		}
 		if ground != "" && lineup.Seats.Has(i) && s.m.epoch.Number > 0 && !p.peer.IsLeaving() {
 			s.m.srv.Unanswered(p.id, s.m.shard)
 		}
@@ -154,7 +160,7 @@ func (s *standing) ground(i int, lineup policy.Lineup, now time.Duration) string
 	case p.peer.KeepsRestarting(now):
 		return "it keeps restarting"
 	case p.peer.Exposed || m.srv.Checker.Charter().Member(p.id).Standing == charter.Evicted:
-		return "it is exposed or evicted"
+		return guilty
 	case p.asked.isRunning && !p.hasConsented() && s.isLate(p, p.asked.since, now, 1, 0):
 		return noConsent
 	case p.owed.isRunning && s.isLate(p, p.owed.since, now, 2, 0):

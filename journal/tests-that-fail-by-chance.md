@@ -1,0 +1,34 @@
+# Tests that fail by chance
+
+> **Current.**
+
+**The problem.** A CI run was refused for two tests that took it for granted that a shard's seats stay at home. CI's host withholds up to half of its processor time, and its disk stalls. Members then rightly replace a server that the test has not touched.
+
+## How such tests were found
+
+To repeat the tests on crowded cores [had found little](tests-on-two-cores.md). So a copy of the product was patched to take its rare ways often.
+
+| Patch | Found |
+|---|---|
+| One sync in a hundred sleeps for up to 2 s, and all disks stall together now and then | Three tests of `backup` in one round, and `TestARunningUnion`. A fourth of `backup` failed with no patch, on a crowded disk |
+| Two snapshots in three go to a vote, and two gets in three are ordered, as when a member is late | `TestAReceiptIsWithheldOnlyIfItShowsAHiddenRecord`, beside the known `TestEtcdsAPIGivesAReceiptWhenAsked` |
+
+The tests of `backup` destroy the disks of the home servers, and wait for the advice that fits. Where a stand-in had been seated meanwhile, it was a survivor, and the advice was rightly another.
+
+## Keeping seats where a test has put them
+
+| Option | Verdict |
+|---|---|
+| Wait for home once more before each fault | A seat can move after any wait. Several tests had already been mended so, one at a time |
+| Set the scene again if a seat has moved | A retry in each of some thirty tests, and none in the next one that is written |
+| Lose the complaints on their way | They are signed, and a member counts its own |
+| Call `Peers.Wake` at each tick | It stops time-outs, but not the grounds of stalls and lag |
+| Tell members which servers are sound | Chosen: `member.Server.IsSound`, which the program leaves nil |
+
+In a union that runs in the test's process, `labtest` calls a server sound until the test stops it. A proof or an eviction still costs it its seats. Once a test loses frames, no server is sound, so no fault that a test plays is hidden.
+
+**The cost.** Those tests no longer meet changes of epoch by accident, which once found [a real bug](bugs/bug-a4100-first-root-of-an-epoch.md). The simulator, the unions of real processes and `blackbox` still do, and only they ever tested the replacement of a slow server.
+
+## Other causes
+
+- **`TestToolsLockAndLease` said "failed to revoke lease".** It gave `etcdctl` a minute by the environment. But version 3.4 sets a command's deadline before it reads that, so the limit was 5 s. Against a silent port, a variable of 1 s took 5.1 s, and the flag 1.1 s. The first guess, a revoke that is repeated and finds its lease gone, was wrong.
