@@ -188,3 +188,4 @@ The change can stay, as how crowded a machine is makes a poor test. `TestFollowe
 | `TestARunningUnion` | That just one seat is away after a drain | It waits for that |
 | `TestToolsLockAndLease` | That `etcdctl` takes its time-out from the environment | The same minute, as a flag |
 | `TestNoRecordOfALateRenewalOutlastsTheFirmsLeases`, `TestAtTheQuotaNoGatewayEndsAnyOfManyLeasesWhoseRenewalsWaitAtAnother` | That the scene is set within a lease's term | Renewals are held from before the grant |
+| The test and race stages of CI | That each union has the cores that it needs | [Fewer packages run at once](tests-that-fail-by-chance.md#how-crowded-ci-is). The tests are the same |

@@ -32,3 +32,12 @@ In a union that runs in the test's process, `labtest` calls a server sound until
 ## Other causes
 
 - **`TestToolsLockAndLease` said "failed to revoke lease".** It gave `etcdctl` a minute by the environment. But version 3.4 sets a command's deadline before it reads that, so the limit was 5 s. Against a silent port, a variable of 1 s took 5.1 s, and the flag 1.1 s. The first guess, a revoke that is repeated and finds its lease gone, was wrong.
+
+## How crowded CI is
+
+Under the race detector a nearly idle union took about 0.8 of a core, over three times what it takes without. The profile is flat, so to leave the cryptography uninstrumented would gain little.
+While the host withheld half of seven cores, short tests took 4 s alone and 16 s four at once. With twelve at once, servers lost the union's time and calls ran out of their minute.
+With eight packages at once, CI could come near that. `TestRogues`, which judges promises of 5 and 10 s, failed twice on such crowded cores, with the stalls of the first patch.
+
+So the race stage now runs four packages at once on 32 cores, and the searches of the model have left it for the idle cores. In the test and race stages, the unions of rogues and attackers have the machine to themselves. In the test stage, so do the packages that only compute.
+Every test still runs, with the same limits. A union that is starved still fails, which is [a known bug](bugs/bug-k19-starved-unions-keep-changing.md).
