@@ -91,11 +91,12 @@ type payer struct {
 	queue              []batch
 	done               func()
 
-	begun    claim
-	claimAt  []byte // the key with which the copies of a named call agree, or nil
-	mustLook bool   // another copy may have paid
-	isAlone  bool   // it came first, and no other may pay
-	turns    turns
+	begun     claim
+	claimAt   []byte // the key with which the copies of a named call agree, or nil
+	mustLook  bool   // another copy may have paid
+	isAlone   bool   // it came first, and no other may pay
+	onlyLooks bool   // it leaves the payments to another copy
+	turns     turns
 }
 
 func (p *payer) take(o *Outcome) {

@@ -15,13 +15,13 @@ import (
 // A proxy or a caller may send one named call to several doors, and a copy may arrive after the caller has had another's answer.
 // Whatever a copy has answered must stay true, so no copy may rely on anything that can be undone: not on a record, which can be replaced or deleted, nor on a right.
 //
-// For each payer the copies agree by two idempotency keys, at a place that no grant moves. Each copy first claims `begun`, and so learns
+// For each payer the copies agree by two idempotency keys, at one place (places.go). Each copy first claims `begun`, and so learns
 // the revision at which the call began. A payment is made only if its record has been absent ever since. So it is made once, and never after a conflict.
 //
 // Where neither the copy nor its transaction can see a delete, only the first copy pays. So it is under rules 5 for a firm that cannot take turns (turns.go).
 // A grant could change that midway, so a third key settles it: such a first copy claims it as `alone`, and any other as `together`.
 //
-// "Short" and "denied" leave no record, and a conflict may be with what has replaced another copy's.
+// "Short" and "denied" leave no record, and a conflict may be with what has replaced another copy's, or be ended by a delete that some copy cannot see.
 // For those the other key decides between two cases, by whoever claims it first:
 //
 //   - Before the first copy says "not paid", it claims that key as `closed`. No other copy then pays anything.
@@ -57,83 +57,10 @@ var (
 	errRecordGone    = fmt.Errorf("%w (its record has been replaced or deleted since this call began, so this copy paid nothing, but an earlier one may have: read the record's history)", session.ErrStaysUnknown)
 )
 
-// claimsPrefix begins the keys with which claims are stored. Nothing is written there.
-const claimsPrefix = "ledgerwatch:batches/"
-
-// placeOf returns a key under a prefix for what concerns an account's payments. Its tag puts it on the account's shard, which they all need anyway.
-func placeOf(prefix, account string) []byte {
-	tag := cmp.Or(string(charter.Tag([]byte(account))), account)
-	return fmt.Appendf(nil, "%s{%s}%s", prefix, tag[:min(len(tag), reference.MaxKey-128)], wire.Sum([]byte(account)))
-}
-
-// places returns where the claims may lie, in the order to try. Rules 5 deny a claim to a firm with no right to its key, so others may have to serve:
-// one that begins with the account, and so has its rights, and failing that the records.
-func (p *payer) places() [][]byte {
-	account := p.all[0].transfer.From
-	keys := [][]byte{placeOf(claimsPrefix, account)}
-	if beside := placeOf(account+"\x00", account); len(beside) <= reference.MaxKey {
-		keys = append(keys, beside)
-	}
-	for _, o := range p.all {
-		keys = append(keys, []byte(o.transfer.Record))
-	}
-	return p.inOrderOfRights(keys)
-}
-
-// inOrderOfRights returns those of some keys at which the firm could ever claim. Those that it could use first come first, so neither a grant nor the switch to rules 6 moves the first.
-func (p *payer) inOrderOfRights(rest [][]byte) (keys [][]byte) {
-	union := p.Charter()
-	for version := 0; version <= union.Version() && len(rest) > 0; version++ {
-		rest = slices.DeleteFunc(rest, func(key []byte) bool {
-			isAllowed := session.MayClaim(union.At(version), union.Member(p.Self).Firm, key)
-			if isAllowed {
-				keys = append(keys, key)
-			}
-			return isAllowed
-		})
-	}
-	return keys
-}
-
 func (p *payer) name(part string) string { return wire.Sum([]byte(part + " " + p.Name)).String() }
 
 func (p *payer) claim(c claim, done func(*session.TxnResult, error)) {
 	p.Claim(session.Claim(p.claimAt, p.name(c.key), []byte(c.body)), done)
-}
-
-func (p *payer) begin() {
-	if p.Name == "" {
-		p.payReachable()
-	} else {
-		p.claimAtFirstOf(p.places())
-	}
-}
-
-// claimAtFirstOf claims `begun` at the first of some places that is not denied.
-func (p *payer) claimAtFirstOf(places [][]byte) {
-	if len(places) == 0 { // so it may put no record either
-		p.claimAt = nil
-		p.payReachable()
-		return
-	}
-	p.claimAt = places[0]
-	p.claim(p.begun, func(r *session.TxnResult, err error) {
-		switch {
-		case errors.Is(err, session.ErrDenied):
-			p.claimAtFirstOf(places[1:])
-		case errors.Is(err, session.ErrReused):
-			p.allowed.fail(err)
-			p.lookUpBarred(p.all, p.done)
-		case err != nil:
-			p.refuse(err)
-		case r.Repeated:
-			p.began = r.Revision
-			p.join()
-		default:
-			p.began = r.Revision
-			p.lead()
-		}
-	})
 }
 
 // lead is for the first copy.
@@ -176,6 +103,8 @@ func (p *payer) join() {
 		switch {
 		case errors.Is(err, session.ErrReused):
 			p.recallClosed()
+		case errors.Is(err, session.ErrDenied): // an amendment has shut the place, and another may let the first copy close the call there
+			p.payNothing()
 		case err != nil:
 			p.refuse(err)
 		default:
@@ -195,7 +124,7 @@ func (p *payer) payUnlessFirstIsAlone() {
 	}
 	p.claim(together, func(_ *session.TxnResult, err error) {
 		switch {
-		case errors.Is(err, session.ErrReused):
+		case errors.Is(err, session.ErrReused), errors.Is(err, session.ErrDenied):
 			p.payNothing()
 		case err != nil:
 			p.refuse(err)
@@ -207,6 +136,7 @@ func (p *payer) payUnlessFirstIsAlone() {
 
 // payNothing leaves the payments to another copy, and tells of those whose records it finds.
 func (p *payer) payNothing() {
+	p.onlyLooks = true
 	p.lookUp(p.allowed, func() {
 		for _, o := range p.allowed {
 			if o.isOpen() {
@@ -279,12 +209,17 @@ func (p *payer) maySeeDelete(record []byte) bool {
 func (p *payer) mayBeReplaced(o *Outcome) bool { return o.State == Taken && o.Revision > p.began }
 
 // needsClosing reports whether an outcome says "not paid", and another copy could make that false.
-// Under rules 5 that goes for every conflict, since the first copy may yet pay once the record is deleted.
 func (p *payer) needsClosing(o *Outcome) bool {
 	if o.State == Taken {
-		return p.mayBeReplaced(o) || p.Charter().Rules() < charter.SixthRules
+		return p.mayBeReplaced(o) || !p.allCopiesSeeDeletes()
 	}
 	return o.State == Short || errors.Is(o.Err, session.ErrDenied)
+}
+
+// allCopiesSeeDeletes reports whether every copy that may pay asks that its records have been absent since the call began. Any other pays a conflict once its record is deleted.
+// A copy that pays alone does not ask that, and nor does one under rules 5, which may have been held across the switch or not have heard of it.
+func (p *payer) allCopiesSeeDeletes() bool {
+	return !p.isAlone && !p.onlyLooks && p.Charter().At(0).Rules() >= charter.SixthRules
 }
 
 // withdraw puts a doubt in the place of an outcome.
@@ -359,7 +294,7 @@ func (p *payer) finish() {
 	switch {
 	case p.claimAt == nil || len(unpaid) == 0:
 		p.done()
-	case !isFinal:
+	case !isFinal || p.onlyLooks:
 		doubt()
 	default:
 		p.claim(closed, func(_ *session.TxnResult, err error) {

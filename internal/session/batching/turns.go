@@ -30,8 +30,7 @@ type turns struct {
 func (p *payer) takeTurns() {
 	p.turns = turns{areTaken: true}
 	usable := p.inOrderOfRights(p.anchors())
-	mayName := func(right charter.Right) bool { return p.Charter().May(p.Self, right, usable[0]) }
-	if len(usable) > 0 && slices.ContainsFunc([]charter.Right{charter.Read, charter.Create, charter.Credit}, mayName) {
+	if len(usable) > 0 && mayName(p.Charter(), p.Self, usable[0]) {
 		p.turns.anchor = usable[0]
 	} else if p.Charter().Rules() >= charter.SixthRules {
 		p.turns.areTaken = false
