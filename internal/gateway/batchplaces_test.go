@@ -79,7 +79,7 @@ func TestTheRepeatOfANamedBatchFindsItAtAPlaceThatWasShutSince(t *testing.T) {
 		change()
 		repeat("unknown short")
 		d.wantOutcomes("ok", kept, gateway.IdempotencyHeader, "three")
-		d.wantOutcomes("invalid", []string{paying("pay/4", "a", "b", 1)}, gateway.IdempotencyHeader, "three")
+		d.wantOutcomes("unknown", []string{paying("pay/4", "a", "b", 1)}, gateway.IdempotencyHeader, "three")
 	}
 }
 
@@ -133,4 +133,22 @@ func TestNoCopyCallsAPaymentAConflictWhileOneThatSeesNoDeleteIsUnderWay(t *testi
 			}
 		})
 	}
+}
+
+func TestThePartOfABatchThatIsSentAgainUnderItsKeyIsNotCalledUnpaid(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	d := door{t, g}
+	d.openTheDay()
+	held, ended := holdFirstCopy(u)
+	late, rest := <-held, []string{paying("pay/2", "a", "b", 2)}
+	d.wantOutcomes("unknown", rest, gateway.IdempotencyHeader, "one")
+	late()
+	<-ended
+	d.wantOutcomes("ok", rest, gateway.IdempotencyHeader, "one")
+	d.want(200, "PUT", "/v1/kv/pay/2", "settled")
+	d.wantOutcomes("unknown", rest, gateway.IdempotencyHeader, "one")
+	d.want(200, "DELETE", "/v1/kv/pay/2", "")
+	d.wantOutcomes("unknown", rest, gateway.IdempotencyHeader, "one")
+	d.holds("acct/a", "97")
 }

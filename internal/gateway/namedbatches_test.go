@@ -326,13 +326,14 @@ func TestAnInvalidPaymentLeavesANamedBatchsOthersShort(t *testing.T) {
 	d.wantOutcomes("short invalid", batch, gateway.IdempotencyHeader, "one")
 }
 
-func TestWhereAllIsShutAnotherBatchUnderOneIdempotencyKeyIsInvalid(t *testing.T) {
+func TestWhereAllIsShutAnotherBatchUnderOneIdempotencyKeyPaysNothing(t *testing.T) {
 	t.Parallel()
 	_, g := serving(t, 1, underFifthRules, func(d *charter.Draft) { d.Access = barringFees()["shut by default"] })
 	d := door{t, g}
 	d.openTheDay()
 	d.wantOutcomes("short", []string{paying("pay/1", "a", "b", 500)}, gateway.IdempotencyHeader, "one")
-	d.wantOutcomes("invalid", []string{paying("pay/2", "a", "b", 500)}, gateway.IdempotencyHeader, "one")
+	d.wantOutcomes("unknown", []string{paying("pay/2", "a", "b", 1)}, gateway.IdempotencyHeader, "one")
+	d.holds("acct/a", "100")
 }
 
 func TestUnderRules5TheRepeatOfABatchWithNoRightToAnyRecordPaysNothingAfterAGrant(t *testing.T) {

@@ -216,7 +216,7 @@ paths:
       parameters:
         - name: Idempotency-Key
           in: header
-          description: A repeat under it makes no payment that was called unpaid, or whose record has been deleted since. Another batch under it is invalid for the payers that they share.
+          description: A repeat under it makes no payment that was called unpaid, or whose record has been deleted since. Another batch under it pays nothing for the payers that they share, and is unknown unless paid.
           schema: {type: string, minLength: 1, maxLength: 255}
       requestBody:
         required: true

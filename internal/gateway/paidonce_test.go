@@ -86,7 +86,7 @@ func TestALateCopyOfABatchPaysNothingThatWasCalledShort(t *testing.T) {
 	d.want(200, "PUT", "/v1/kv/acct/a", "100")
 	late.wantOutcomes("ok short ok", batch, "Ledgerwatch-Request-Id", "one")
 	late.wantOutcomes("ok short ok", batch, gateway.IdempotencyHeader, "one", "Ledgerwatch-Request-Id", "other")
-	late.wantOutcomes("ok invalid", batch[:2], gateway.IdempotencyHeader, "one")
+	late.wantOutcomes("ok unknown", batch[:2], gateway.IdempotencyHeader, "one")
 	d.wantBalances(map[string]string{"a": "100"})
 	late.wantOutcomes("ok ok ok", batch, "Ledgerwatch-Request-Id", "two")
 	d.wantBalances(map[string]string{"a": "50", "b": "66"})
@@ -343,13 +343,14 @@ func TestTheBooksBindABranchThatAComparedValueDoesNotTake(t *testing.T) {
 	door{t, open(t, u.config(t, "c2"))}.txn("then", fmt.Sprintf(text, issue))
 }
 
-func TestAnotherBatchUnderOneIdempotencyKeyIsInvalid(t *testing.T) {
+func TestAnotherBatchUnderOneIdempotencyKeyPaysNothing(t *testing.T) {
 	t.Parallel()
 	_, d := openAccounts(t, "0")
 	batch := []string{paying("pay/1", "a", "b", 1), paying("pay/2", "a", "b", 1)}
 	d.wantOutcomes("short short", batch, gateway.IdempotencyHeader, "one")
 	d.want(200, "PUT", "/v1/kv/acct/a", "100")
-	d.wantOutcomes("invalid", batch[1:], gateway.IdempotencyHeader, "one")
+	d.wantOutcomes("unknown", batch[1:], gateway.IdempotencyHeader, "one")
+	d.wantBalances(map[string]string{"a": "100"})
 }
 
 func TestAConsentOutlastsAJumpOfTheUnionsTime(t *testing.T) {

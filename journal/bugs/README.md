@@ -28,6 +28,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-two-days-do-not-rebuild.md](bug-two-days-do-not-rebuild.md): daily checkpoints built on earlier ones, so two days were not enough.
 - [bug-rebuild-since-drops-the-last-day.md](bug-rebuild-since-drops-the-last-day.md): a late `--since`, days in a second folder, or one wrong clock cost a rebuild its writes or histories.
 - [bug-renewals-use-up-the-quota.md](bug-renewals-use-up-the-quota.md): each renewal was a version, so idle locks used up a firm's quota and were lost.
+- [bug-lease-at-the-quota-outlasts-the-switch.md](bug-lease-at-the-quota-outlasts-the-switch.md): a lease at the quota could neither be renewed nor end after the switch to rules 6.
 - [bug-evicted-disk-is-never-salvaged.md](bug-evicted-disk-is-never-salvaged.md): a late disk of an evicted server gave no salvage file, and no word.
 - [bug-second-salvage-undoes-a-delete.md](bug-second-salvage-undoes-a-delete.md): an older salvage file brought back a record whose delete a newer file had confirmed.
 - [bug-revert-deletes-hidden-keys.md](bug-revert-deletes-hidden-keys.md): a revert to JSON lines deleted the records that the access rules had hidden from their reader.
@@ -202,6 +203,9 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-named-batch-pays-twice.md](bug-named-batch-pays-twice.md): only a record, which can be deleted, kept a batch's repeat from paying.
 - [bug-named-batch-calls-its-own-payment-a-conflict.md](bug-named-batch-calls-its-own-payment-a-conflict.md): a batch's repeat took a replaced record for another payment's.
 - [bug-raced-copies-of-a-batch-pay-twice.md](bug-raced-copies-of-a-batch-pay-twice.md): under rules 5, copies that split a batch differently did not stop each other.
+- [bug-switch-moves-a-batchs-claims.md](bug-switch-moves-a-batchs-claims.md): where an amendment had shut all keys, the switch to rules 6 made a batch's repeat pay again.
+- [bug-held-copy-pays-a-conflict.md](bug-held-copy-pays-a-conflict.md): a copy that sees no delete paid what its repeat had called a conflict.
+- [bug-resent-rest-of-a-batch-is-called-unpaid.md](bug-resent-rest-of-a-batch-is-called-unpaid.md): a part of a batch under the same idempotency key was called invalid, and then paid.
 - [bug-rules-5-batch-pays-after-a-conflict.md](bug-rules-5-batch-pays-after-a-conflict.md): a held first copy paid once the record in its way was deleted.
 - [bug-rules-5-blind-payer-repeat-pays-twice.md](bug-rules-5-blind-payer-repeat-pays-twice.md): a later copy paid though it could not look at the record.
 - [bug-named-batch-never-pays-a-reused-record.md](bug-named-batch-never-pays-a-reused-record.md): a named batch asked for a key that was never written.

@@ -24,7 +24,10 @@ const claimsPrefix = "ledgerwatch:batches/"
 
 var moved = claim{"begun", "moved"}
 
-var errMoved = errors.New("this gateway has yet to hear of an amendment")
+var (
+	errMoved     = errors.New("this gateway has yet to hear of an amendment")
+	errOtherCall = fmt.Errorf("%w (this call paid nothing, as its idempotency key is that of a different batch, which may have this payment: repeat that batch whole, or give a new idempotency key)", session.ErrStaysUnknown)
+)
 
 // placeOf returns a key under a prefix for what concerns an account's payments. Its tag puts it on the account's shard, which they all need anyway.
 func placeOf(prefix, account string) []byte {
@@ -145,7 +148,7 @@ func (p *payer) claimAtFirstOf(places [][]byte) {
 		case errors.Is(err, session.ErrDenied):
 			p.claimAtFirstOf(places[1:])
 		case errors.Is(err, session.ErrReused):
-			p.endReused(err)
+			p.endReused()
 		case err != nil:
 			p.refuse(err)
 		case r.Repeated:
@@ -159,13 +162,24 @@ func (p *payer) claimAtFirstOf(places [][]byte) {
 }
 
 // endReused ends a copy whose place has another `begun`. That is of a different call under the same name, unless it is `moved`.
-func (p *payer) endReused(reused error) {
+func (p *payer) endReused() {
 	p.claim(moved, func(_ *session.TxnResult, err error) {
 		if errors.Is(err, session.ErrReused) {
-			p.allowed.fail(reused)
-			p.lookUpBarred(p.all, p.done)
+			p.leaveToOtherCall()
 		} else {
 			p.refuse(cmp.Or(err, errMoved))
 		}
+	})
+}
+
+// leaveToOtherCall tells only of payments that have been made. The call that has the name may have any of the others, and may have paid it or yet do so.
+func (p *payer) leaveToOtherCall() {
+	p.lookUp(p.all, func() {
+		for _, o := range p.all {
+			if o.State != Repeated {
+				o.withdraw(errOtherCall)
+			}
+		}
+		p.done()
 	})
 }
