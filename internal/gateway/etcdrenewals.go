@@ -142,10 +142,10 @@ func (s *renewalStream) renew(ctx context.Context, last lease.Lease) (lease.Leas
 	ctx, cancel := context.WithDeadline(ctx, c.deadline)
 	defer cancel()
 	l, err := s.leases.Renew(ctx, renewalsWriter{c}, last)
-	switch problem, isProblem := errors.AsType[*Problem](err); {
+	switch {
 	case err == nil, errors.Is(err, lease.ErrNotFound):
 		return l, nil
-	case errors.Is(err, client.ErrDenied), isProblem && problem.Outcome == Denied:
+	case errors.Is(err, client.ErrDenied):
 		return l, status.Error(codes.PermissionDenied, err.Error())
 	}
 	return l, status.Error(codes.Unavailable, err.Error()) // even one in doubt is safe to repeat
@@ -158,5 +158,6 @@ func (w renewalsWriter) Write(op client.Op) (*client.Result, error) {
 	if w.repeatsRefusals && w.client.Isolation() != client.InTouch { // the stream ends, and its client opens one at its next address
 		return nil, errReadLetGo
 	}
-	return awaitOrErr(func(then func(*client.Result, *Problem)) { w.send(op, then) })
+	result, problem := await(func(then func(*client.Result, *Problem)) { w.send(op, then) })
+	return result, asError(problem)
 }

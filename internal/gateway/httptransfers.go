@@ -153,7 +153,7 @@ func (g *Gateway) judgeTransfers(c *rights.Caller, transfers []client.Transfer) 
 	return true, g.judgeTransfer(c, &transfers[0])
 }
 
-// A failedCall is a problem, with the client's error that package batching goes by.
+// A failedCall is a problem, with the client's error that packages batching and lease go by.
 type failedCall struct{ *Problem }
 
 func (f failedCall) Unwrap() error {

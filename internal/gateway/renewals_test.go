@@ -188,6 +188,31 @@ func TestUnderRules5ALeaseStandsStillWhileTheQuotaDeniesRenewals(t *testing.T) {
 	eventually(t, "it ends once it could have been renewed", func() bool { return countOf(t, c, "k") == 0 })
 }
 
+// The quota denies the write that would mark its record for stamps.
+func TestALeaseThatWasAtTheQuotaUnderRules5IsRenewedAndEndsUnderRules6(t *testing.T) {
+	t.Parallel()
+	u, g := withQuota(t, charter.FifthRules)
+	ctx, c, other := t.Context(), dial(t, g, nil), dial(t, open(t, u.config(t, "c5")), nil)
+	must(other.Grant(ctx, anHour)) // so that it follows the leases
+	const term = 8
+	held := must(c.Grant(ctx, term)).ID
+	release := g.HoldRenewal(int64(held))
+	must(c.Put(ctx, "held", "", etcd.WithLease(held)))
+	useUpQuota(t, c)
+	door{t, g}.amend(u, charter.Change{Kind: charter.SetTerm, Name: "rules", Term: "6"})
+	var renewedAt time.Time
+	eventually(t, "a renewal is taken", func() bool {
+		renewedAt = time.Now()
+		ttl, _ := renew(ctx, c, held)
+		return ttl == term
+	})
+	release(false)
+	eventually(t, "the lease ends", func() bool { return countOf(t, c, "held") == 0 })
+	if took := time.Since(renewedAt); took < term*time.Second {
+		t.Errorf("it ended %v after its renewal", took)
+	}
+}
+
 // The others would keep the gateway's places for endings for longer than this test waits.
 func TestALeaseEndsThoughManyOthersWaitForAStoppedShard(t *testing.T) {
 	t.Parallel()

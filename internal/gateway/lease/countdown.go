@@ -93,6 +93,13 @@ func (c *countdown) restamp(id ID, revision, stamp uint64, now time.Duration) {
 	l.stamp, l.endsAt = stamp, max(l.endsAt, c.countedAt(stamp, now)+padded(l.term))
 }
 
+// beginStamps counts the whole term of a lease whose holder may only just have become able to renew it, by a stamp.
+func (c *countdown) beginStamps(id ID, revision uint64, now time.Duration) {
+	if l := c.leases[id]; l != nil && l.revision == revision {
+		l.isStamped, l.endsAt = true, max(l.endsAt, c.countedBy(now)+padded(l.term))
+	}
+}
+
 // countedAt returns the most that had been counted when a stamp was made.
 func (c *countdown) countedAt(stamp uint64, now time.Duration) time.Duration {
 	if since, isKnown := c.hearings.passed(stamp); isKnown {

@@ -199,6 +199,10 @@ func (b *Book) tryRenewal(w Writer, l Lease) (Lease, error) {
 	// A new version also waits for any lock, and undoes a seal.
 	value := b.termValue(l.Term)
 	wrote, err := w.Write(session.Urgent(client.Op{Kind: client.Put, Key: key, Value: value, If: true, Expect: l.written}))
+	if errors.Is(err, client.ErrDenied) && !l.isStamped && isStamped(value) {
+		l.isStamped = true // the quota keeps its record from getting the mark
+		return b.tryRenewal(w, l)
+	}
 	if err != nil || wrote.Conflict {
 		return unknown, err
 	}
@@ -225,7 +229,7 @@ func (b *Book) Find(ctx context.Context, id ID) (l Lease, left int64, err error)
 		return l, 0, err
 	}
 	l = Lease{ID: id, Term: termIn(got.Value), Revision: got.Index}
-	if isStamped(got.Value) && b.client.Isolation() == client.InTouch {
+	if reference.StampsLeases(b.client.Charter()) && b.client.Isolation() == client.InTouch {
 		b.hearOfRenewals(ctx, id, got.Revision)
 	}
 	return l, b.secondsLeft(id, got.Revision, l.Term), nil

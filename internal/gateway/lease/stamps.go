@@ -18,6 +18,7 @@ import (
 // So a gateway whose count runs out seals the lease before it ends it. If that finds a newer stamp, it counts from there.
 //
 // A term is stamped only if it is written with a plus, so gateways agree on that even while some have yet to hear of those rules.
+// The exception is one whose quota denies that write. A gateway that has not heard of them ends no lease then, and the others seal every lease.
 const stampedMark = "+"
 
 func isStamped(term []byte) bool { return bytes.HasPrefix(term, []byte(stampedMark)) }
@@ -81,16 +82,23 @@ func (b *Book) noteStamp(id ID, revision, stamp uint64) {
 
 // ruleOutRenewals returns why a lease that has run out by this gateway's count must not be ended yet.
 func (b *Book) ruleOutRenewals(ctx context.Context, id ID, l count) error {
-	switch {
-	case l.term == 0:
-	case l.isStamped:
-		if err := b.heedBeacon(ctx, id); err != nil {
+	if l.term == 0 {
+		return nil
+	}
+	if !l.isStamped && b.client.Charter().Limits().Quota != 0 { // which denies its renewals, and allows its end
+		_, err := b.client.Do(ctx, session.Urgent(client.Op{Kind: client.Put, Key: []byte(b.trial)}))
+		if errors.Is(err, client.ErrDenied) && reference.StampsLeases(b.client.Charter()) {
+			b.changeCount(func(c *countdown) { c.beginStamps(id, l.revision, b.timer()) })
+			return errRenewed
+		} else if err != nil {
 			return err
 		}
-		return b.seal(ctx, id, l.revision, l.stamp)
-	case b.client.Charter().Limits().Quota != 0: // which denies its renewals, and allows its end
-		_, err := b.client.Do(ctx, session.Urgent(client.Op{Kind: client.Put, Key: []byte(b.trial)}))
+	}
+	if !l.isStamped && !reference.StampsLeases(b.client.Charter()) {
+		return nil
+	}
+	if err := b.heedBeacon(ctx, id); err != nil {
 		return err
 	}
-	return nil
+	return b.seal(ctx, id, l.revision, l.stamp)
 }
