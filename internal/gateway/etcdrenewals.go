@@ -25,15 +25,20 @@ const mostRenewals, mostRenewed = 1024, 1 << 15
 //
 // Go's client repeats an unanswered renewal twice a second, which would bury a gateway that is behind. So one write answers all
 // the requests for a lease that came before it began.
+//
+// A lease does not end while its renewal waits here. So no renewal waits for the caller to read an answer, or a frozen holder would keep its leases.
 type renewalStream struct {
 	*Gateway
 	*grpcserver.Stream
-	running sync.WaitGroup
+	running, answering sync.WaitGroup
+	fail               context.CancelCauseFunc
 
 	mu      sync.Mutex
 	known   map[lease.ID]*renewed
 	queue   []*renewed // those that wait for a worker
 	workers int
+
+	unanswered []*renewed // the first stays until its answers have been sent
 }
 
 type renewed struct {
@@ -41,24 +46,22 @@ type renewed struct {
 	asked   int                  // the requests that no write has yet begun for
 	isBusy  bool                 // it is in the queue, or with a worker
 	release func(hasFailed bool) // of the hold on it while it is so
+
+	answer lease.Lease // what its last write has given
+	owed   int         // the requests that are to get that, and are not being answered yet
 }
 
 func (g *Gateway) serveRenewals(ctx context.Context, stream *grpcserver.Stream) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	s := &renewalStream{Gateway: g, Stream: stream, known: map[lease.ID]*renewed{}}
+	s := &renewalStream{Gateway: g, Stream: stream, fail: fail, known: map[lease.ID]*renewed{}}
 	for ctx.Err() == nil {
 		q := new(pb.LeaseKeepAliveRequest)
 		err := stream.Receive(ctx, q)
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err == nil {
-			err = s.take(q, func() {
-				defer rescue.By(g.cfg.Logger, func() { fail(status.Error(codes.Internal, errBug.Reason)) })
-				if err := s.work(ctx); err != nil {
-					fail(err)
-				}
-			})
+			err = s.take(ctx, q)
 		}
 		if err != nil {
 			fail(err)
@@ -70,17 +73,28 @@ func (g *Gateway) serveRenewals(ctx context.Context, stream *grpcserver.Stream) 
 			l.release(true)
 		}
 	}
+	s.answering.Wait()
 	return context.Cause(ctx)
 }
 
+// start does a job beside the stream, which ends if that fails.
+func (s *renewalStream) start(among *sync.WaitGroup, job func() error) {
+	among.Go(func() {
+		defer rescue.By(s.cfg.Logger, func() { s.fail(status.Error(codes.Internal, errBug.Reason)) })
+		if err := job(); err != nil {
+			s.fail(err)
+		}
+	})
+}
+
 // take queues a request, and starts a worker if there is room for another.
-func (s *renewalStream) take(q *pb.LeaseKeepAliveRequest, worker func()) error {
+func (s *renewalStream) take(ctx context.Context, q *pb.LeaseKeepAliveRequest) error {
 	if problem := s.permit(s.Account(), func(c *rights.Caller) error { return judgeRPC(c, q) }); problem != nil {
 		return statusOf(problem)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.queue) >= mostRenewed {
+	if max(len(s.queue), len(s.unanswered)) >= mostRenewed {
 		return statusOf(errBehind)
 	}
 	if len(s.known) >= 2*mostRenewed {
@@ -97,7 +111,7 @@ func (s *renewalStream) take(q *pb.LeaseKeepAliveRequest, worker func()) error {
 	l.release = s.leases.Hold(q.ID)
 	if l.isBusy, s.queue = true, append(s.queue, l); s.workers < mostRenewals {
 		s.workers++
-		s.running.Go(worker)
+		s.start(&s.running, func() error { return s.work(ctx) })
 	}
 	return nil
 }
@@ -124,15 +138,47 @@ func (s *renewalStream) next(done *renewed) (l *renewed, asked int) {
 
 func (s *renewalStream) work(ctx context.Context) (err error) {
 	for l, asked := s.next(nil); l != nil && ctx.Err() == nil; l, asked = s.next(l) {
-		l.last, err = s.renew(ctx, l.last)
-		for ; asked > 0 && err == nil; asked-- {
-			err = s.Send(&pb.LeaseKeepAliveResponse{Header: s.header(l.last.Revision), ID: l.last.ID, TTL: l.last.Term})
-		}
-		if err != nil {
+		if l.last, err = s.renew(ctx, l.last); err != nil {
 			return err
+		}
+		s.owe(l, asked)
+	}
+	return nil
+}
+
+// owe has some requests answered with what a worker's write has just given.
+func (s *renewalStream) owe(l *renewed, asked int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l.owed == 0 {
+		if s.unanswered = append(s.unanswered, l); len(s.unanswered) == 1 {
+			s.start(&s.answering, s.answerAll)
+		}
+	}
+	l.answer, l.owed = l.last, l.owed+asked
+}
+
+// answerAll sends answers until none is owed.
+func (s *renewalStream) answerAll() error {
+	for answer, owed := s.nextAnswer(0); owed > 0; answer, owed = s.nextAnswer(1) {
+		for range owed {
+			if err := s.Send(&pb.LeaseKeepAliveResponse{Header: s.header(answer.Revision), ID: answer.ID, TTL: answer.Term}); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// nextAnswer drops the leases that have been answered, and returns the next one's answer and how often it is owed, or 0.
+func (s *renewalStream) nextAnswer(answered int) (answer lease.Lease, owed int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unanswered = s.unanswered[answered:]; len(s.unanswered) > 0 {
+		l := s.unanswered[0]
+		answer, owed, l.owed = l.answer, l.owed, 0
+	}
+	return answer, owed
 }
 
 // renew returns a term of 0 for a lease that has ended.

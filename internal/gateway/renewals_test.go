@@ -12,7 +12,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -186,6 +188,28 @@ func TestUnderRules5ALeaseStandsStillWhileTheQuotaDeniesRenewals(t *testing.T) {
 	}
 	u.Amend(charter.Change{Kind: charter.SetTerm, Name: "quota-mib", Term: "0"})
 	eventually(t, "it ends once it could have been renewed", func() bool { return countOf(t, c, "k") == 0 })
+}
+
+// The answers are far more than the holder's window takes.
+func TestALeaseEndsThoughItsHolderReadsNoAnswer(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 1)
+	ctx, c := t.Context(), dial(t, g, nil)
+	const window, renewals = 1 << 16, 8000
+	conn := must(grpc.NewClient(c.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(window)))
+	defer conn.Close()
+	id, stream := must(c.Grant(ctx, 5)).ID, must(pb.NewLeaseClient(conn).LeaseKeepAlive(ctx))
+	for range renewals {
+		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(id)}) // Recv tells of any failure
+	}
+	eventually(t, "the lease ends", func() bool { return len(must(c.Leases(ctx)).Leases) == 0 })
+	var err error
+	for answers := 0; answers < renewals && err == nil; answers++ {
+		_, err = stream.Recv()
+	}
+	if err != nil && status.Code(err) != codes.Unavailable { // a renewal may be refused, which ends its stream
+		t.Error(err)
+	}
 }
 
 // The quota denies the write that would mark its record for stamps.

@@ -29,6 +29,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-rebuild-since-drops-the-last-day.md](bug-rebuild-since-drops-the-last-day.md): a late `--since`, days in a second folder, or one wrong clock cost a rebuild its writes or histories.
 - [bug-renewals-use-up-the-quota.md](bug-renewals-use-up-the-quota.md): each renewal was a version, so idle locks used up a firm's quota and were lost.
 - [bug-lease-at-the-quota-outlasts-the-switch.md](bug-lease-at-the-quota-outlasts-the-switch.md): a lease at the quota could neither be renewed nor end after the switch to rules 6.
+- [bug-frozen-holder-keeps-its-leases.md](bug-frozen-holder-keeps-its-leases.md): leases did not end while their holder read no answers.
 - [bug-evicted-disk-is-never-salvaged.md](bug-evicted-disk-is-never-salvaged.md): a late disk of an evicted server gave no salvage file, and no word.
 - [bug-second-salvage-undoes-a-delete.md](bug-second-salvage-undoes-a-delete.md): an older salvage file brought back a record whose delete a newer file had confirmed.
 - [bug-revert-deletes-hidden-keys.md](bug-revert-deletes-hidden-keys.md): a revert to JSON lines deleted the records that the access rules had hidden from their reader.
