@@ -20,6 +20,7 @@ import (
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/transfer"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
@@ -451,6 +452,17 @@ func TestAWholeSeriesPassesItsHoldAfterARestore(t *testing.T) {
 	from.write(from.c1, records{"x": "2"})
 	to.loadAfterARestore(append(all, from.export(transfer.ExportOptions{Since: all[1]})))
 	to.has("x", "2")
+}
+
+func TestAnImportLeavesNoLockThatNobodyHolds(t *testing.T) {
+	knownbug.Open(t, "import-revives-a-lock", "the lock is held by nobody")
+	from, to := start(t, 1), start(t, 1)
+	lock := session.Leased(client.Action{Kind: client.Put, Key: []byte("jobs/lock")}, 7)
+	must(from.c1.Txn(labtest.Context(t), client.Txn{Then: []client.Action{lock}}))
+	must(to.load(from.export(transfer.ExportOptions{})))
+	if must(to.c1.Get(labtest.Context(t), lock.Key)).Found {
+		t.Error("the lock is held by nobody, for good")
+	}
 }
 
 // loadAfterARestore passes over refusals.

@@ -464,6 +464,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-h3401-a-slanderer-holds-up-a-drain.md](bug-h3401-a-slanderer-holds-up-a-drain.md): open; a rogue at home keeps a draining server seated.
 - [bug-h3403-feigned-deafness-has-no-remedy.md](bug-h3403-feigned-deafness-has-no-remedy.md): status advised only mending a sound network.
 - [bug-h3604-a-hold-refuses-a-whole-series.md](bug-h3604-a-hold-refuses-a-whole-series.md): open; overlapping imports can need a new export after a restore.
+- [bug-import-revives-a-lock.md](bug-import-revives-a-lock.md): open; an import writes a held lock's key with no lease.
 - [bug-h3404-a-flood-refuses-payments.md](bug-h3404-a-flood-refuses-payments.md): open; payments fail beside a flood.
 - [bug-h2245-a-base-on-an-evicted-server.md](bug-h2245-a-base-on-an-evicted-server.md): `succeed` took a base from a server that it evicted.
 - [bug-h2446-a-shortfall-behind-a-stuck-transaction.md](bug-h2446-a-shortfall-behind-a-stuck-transaction.md): the check of a shortfall waited for the whole shard.

@@ -46,3 +46,6 @@ It asks whichever third server has a seat for the same page, and again while tha
 **What is left.** A reader that is faster keeps an even sample of 1,024 pages, which catches a habit, and one lie only by chance. The pages are not on disk, so a restart loses those that wait.
 
 **Tests.** `TestTwoColludersFalseListingIsProven` and `TestTwoColludersFalseListingBesideAStandInIsProvenOnceTheThirdIsBack` pass at 20 seeds of 20. `TestTwoColludersFalseListingIsProvenThoughItsReaderRestarts` is marked.
+
+**Keeping the pages on disk** was weighed for the rest, and not built. It needs a new kind of entry in the client's directory: a dispute names a line, and until a third member answers, nobody knows which is false.
+That directory is also saved in the background, so a reader that is killed just after its listing, as in the marked test, would still lose the page. To save first would add a sync to every page and to each batch of a watch.

@@ -18,3 +18,22 @@ We first thought that a candidate outside the home would have to fill without a 
 **What is left.** A rogue that sits beside two draining servers marks its pairs with all newcomers, complains of nobody, and signs no successor (`TestAMemberThatMarksAllItsPairsKeepsNoDrainingServerSeated`, marked). The shard serves.
 Each complaint that it does not sign makes the policy choose another line-up, which ends that complaint before the second member has made its own.
 To treat an overdue drain as a failure would end that, but a rogue that then refused to close would stop a shard that works. A home server that never catches up also holds a drain, and looks like a slow one.
+
+## A second attempt
+
+**Built.** In a shard with a draining member, a complaint of a missing signature stood for eight times the usual patience, unless another member gave cause. So the second member's complaint could join the first's.
+And such a shard could trade one of a failing pair for a full server, though that brought it no nearer home.
+
+Each rogue below played in five arrangements of its seat and the draining ones, at one seed in the simulator. None of them complained. The figures are the drains that ended within a minute.
+
+| The rogue | Before | With the mend |
+|---|--:|--:|
+| Marks all its pairs, as in the marked test | 3 | 5 |
+| Wishes for no successor | 1 | 1 |
+| Does both | 0 | 2 |
+| Wishes for none, and once unseated says that it has not caught up | 0 | 0 |
+| Wishes for none, and gives no consent | 0 | 0 |
+| Is simply dead | 0 | 0 |
+
+**Why it was taken out.** It mends the marked test's case, and a rogue has four other ways. Most of those that hide their wishes also had the shard change its epoch some 50 times in that minute, with the mend or without.
+The last row shows the rule: a drain needs every server of the new home. To end that, a server outside the home must fill while it has no seat, or the drain must leave the shard with two full copies. Eviction remains the remedy.

@@ -21,6 +21,8 @@ A shard sees only salted digests, so the client reads the value, and commits if 
 | Give a retry the age of its first try | Puts that need no lock go on between two tries |
 | Hold the gateway's other writers back | Rivals come through other gateways |
 | Prepare a transaction that only reads the key, to hold its lock over the next try | The writers that then queue are ahead of that try, unless it inherits the lock. That is a new step in the protocol |
+| Hold that lock, and also give the next try the age of the first | It might be first in the queue then. But a transaction on one shard is decided in one step, so nothing can hold the lock in a union of one shard. The holder must also outlive its own client's attempt |
+| Get the key in the transaction, and have the client abort if the value is wrong | The votes then say "commit", and only the client's silence enforces the comparison. On one shard there is no step at which to abort |
 | Have the leader put the value in the entry, as for an add | It would work. It changes the rules and both verifiers, and shows values to witnesses |
 
 **Test.** `TestATxnWithARangeDependsOnlyOnWhatItCompares`.
