@@ -211,8 +211,11 @@ func (a *auditor) walk(ctx context.Context, receipt *epoch.Vouches) error {
 			break
 		}
 		after, newest = x.End.Vouches[0].Point.Index, min(newest, x.Newest)
-		if receipt != nil && after >= receipt[0].Point.Index && a.reached == receipt.Agreed().Checkpoint {
-			break
+		if receipt != nil {
+			if after >= receipt[0].Point.Index && a.reached == receipt.Agreed().Checkpoint {
+				break
+			}
+			newest = max(newest, receipt[0].Point.Index) // the server may learn of the receipt only during the walk
 		}
 		if audit.CheckReceipt(a.client.loop.Checker, a.Shard, x.End) != nil || !a.replay(x, x.End.Vouches.Agreed(), &x.End.Vouches) {
 			a.Lost = a.Entries > 0

@@ -693,3 +693,4 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-answers-to-an-older-build.md](bug-answers-to-an-older-build.md): servers sent answers back to earlier builds of protocol 9, which then ended the connection.
 - [bug-slow-member-takes-seconds-to-replace.md](bug-slow-member-takes-seconds-to-replace.md): open; among 240 servers the slowest calls take seconds, and a firm's death fails some.
 - [bug-cold-overload-wastes-the-disk.md](bug-cold-overload-wastes-the-disk.md): open; an overload of cold gets is served at a third to a half of the device's rate.
+- [bug-audit-stops-at-an-old-newest-receipt.md](bug-audit-stops-at-an-old-newest-receipt.md): a receipt's audit could say that an honest signer withheld entries.

@@ -11,6 +11,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/loop"
@@ -26,24 +27,45 @@ func (s *scene) fillSegment() {
 	}
 }
 
-// excerpts returns all that a server supplies of its ledger.
-func (s *scene) excerpts(server charter.ID) (all []*frame.Excerpt) {
-	l, ctx := s.send(server, &frame.ExcerptAsk{ID: 1}), labtest.Context(s.t)
-	for len(all) == 0 || all[len(all)-1].End != nil {
+// excerptTo returns a server's excerpt that ends with the entry of a vouch.
+func (s *scene) excerptTo(server charter.ID, v *epoch.Vouch) (x *frame.Excerpt) {
+	l, ctx := s.send(server, &frame.ExcerptAsk{ID: 1, Target: v}), labtest.Context(s.t)
+	for x == nil {
 		select {
 		case e := <-l.Events:
-			l.Schedule(e, admission.New(l.Now), func(from transport.Peer, f frame.Frame) {
-				if x, ok := f.(*frame.Excerpt); ok {
-					if all = append(all, x); x.End != nil {
-						l.Send(from, &frame.ExcerptAsk{ID: x.ID + 1, After: x.End.Vouches[0].Point.Index})
-					}
+			l.Schedule(e, admission.New(l.Now), func(_ transport.Peer, f frame.Frame) {
+				if got, ok := f.(*frame.Excerpt); ok {
+					x = got
 				}
 			})
 		case <-ctx.Done():
 			s.t.Fatal("no answer")
 		}
 	}
-	return all
+	return x
+}
+
+// lateExcerpt makes a put, and returns it with its first signer's excerpt that ends with it. That begins well after the first entry,
+// at a root which the signer has signed. Seats may move meanwhile, so the signer is whichever home server leads.
+func (s *scene) lateExcerpt() (put *client.Result, server charter.ID, own *frame.Excerpt) {
+	s.fillSegment()
+	s.Await(func(client.Status) error {
+		put = must(s.client.Put(labtest.Context(s.t), []byte("k"), []byte("v")))
+		p, home := put.Signed(), s.Charter.Home(0)
+		if server = p.Epoch.Leader(); !slices.Contains(home[:], server) || !p.Vouches[0].HasRun() {
+			return errors.New("no home server leads")
+		}
+		own = s.excerptTo(server, &p.Vouches[0].Vouch)
+		own.End, own.Newest = &epoch.Final{Epoch: p.Epoch, Vouches: *p.Vouches}, p.Vouches[0].Point.Index
+		if own.Start == nil || own.Segment == nil || own.Segment.From.Index == 0 {
+			return errors.New("the put's segment begins at the first entry")
+		}
+		if seat := own.Start.Epoch.Seats.Of(server); seat < 0 || !own.Start.Vouches[seat].HasRun() {
+			return errors.New("the put's segment begins at a root that its first signer has not signed")
+		}
+		return nil
+	})
+	return put, server, own
 }
 
 // supplyOnly puts in a server's place one that answers every auditor with the same excerpt.
@@ -76,23 +98,8 @@ func (s *scene) supplyOnly(server charter.ID, x frame.Excerpt) {
 // K15.
 func TestAnAuditThatIsCutShortIsNotClean(t *testing.T) {
 	s := newScene(t, impatient)
-	server := s.Charter.Home(0)[0]
-	beginsLate := func(x *frame.Excerpt) bool {
-		if x.Start == nil || x.Segment == nil || x.Segment.From.Index == 0 {
-			return false
-		}
-		seat := x.Start.Epoch.Seats.Of(server)
-		return seat >= 0 && x.Start.Vouches[seat].HasRun()
-	}
-	var all []*frame.Excerpt
-	s.Await(func(client.Status) error {
-		s.fillSegment()
-		if all = s.excerpts(server); !slices.ContainsFunc(all, beginsLate) {
-			return errors.New("no segment begins at a root that it has signed")
-		}
-		return nil
-	})
-	s.supplyOnly(server, *all[slices.IndexFunc(all, beginsLate)])
+	_, server, late := s.lateExcerpt()
+	s.supplyOnly(server, *late)
 	a, ctx := new(client.Audit), labtest.Context(t)
 	for a.Entries == 0 { // until it has connected anew
 		a = must(s.client.AuditShard(ctx, s.Charter.Called(server), 0, nil))
@@ -104,21 +111,8 @@ func TestAnAuditThatIsCutShortIsNotClean(t *testing.T) {
 
 // H2761. The first signer supplies the receipt's own segment, and none before it.
 func TestAReceiptIsAuditedThoughItsFirstSignerWithholds(t *testing.T) {
-	s := newScene(t, impatient)
-	server := s.Charter.Home(0)[0]
-	var put *client.Result
-	var own *frame.Excerpt
-	s.fillSegment()
-	s.Await(func(client.Status) error {
-		put = must(s.client.Put(labtest.Context(t), []byte("k"), make([]byte, reference.MaxValue)))
-		for _, own = range s.excerpts(server) {
-			isLed := own.Start != nil && own.Start.Epoch.Leader() == server && put.Signed().Epoch.Leader() == server
-			if isLed && own.Segment.From.Index > 0 && own.End.Vouches[0].Point == put.Signed().Vouches[0].Point {
-				return nil
-			}
-		}
-		return errors.New("no late segment ends with the put")
-	})
+	s := newScene(t)
+	put, server, own := s.lateExcerpt()
 	s.supplyOnly(server, *own)
 	for ctx := labtest.Context(t); !must(s.client.AuditShard(ctx, s.Charter.Called(server), 0, nil)).Withheld; {
 		t.Log("the client has yet to connect anew")
@@ -130,19 +124,37 @@ func TestAReceiptIsAuditedThoughItsFirstSignerWithholds(t *testing.T) {
 
 // H2760.
 func TestAGetsReceiptIsAuditedThoughOneSignerSuppliesNothing(t *testing.T) {
-	s := newScene(t, impatient)
-	server := s.Charter.Home(0)[2]
+	s := newScene(t)
+	var server charter.ID
 	must(s.client.Put(labtest.Context(t), []byte("k"), []byte("v")))
 	var got *client.Result
 	s.Await(func(client.Status) error {
-		if got = must(s.client.Do(labtest.Context(t), undatedGet)); !got.Direct || got.Signed().Epoch.Seats.Servers() != s.Charter.Home(0) {
+		got = must(s.client.Do(labtest.Context(t), undatedGet))
+		signers, home := got.Signed().Epoch.Seats.Servers(), s.Charter.Home(0)
+		isAway := func(id charter.ID) bool { return !slices.Contains(home[:], id) }
+		if server = signers[2]; !got.Direct || slices.ContainsFunc(signers[:], isAway) {
 			return errors.New("it is not read directly at home")
 		}
 		return nil
 	})
 	s.supplyOnly(server, frame.Excerpt{})
 	if a := must(s.client.AuditReceipt(labtest.Context(t), got.Receipt(), nil)); a.Verdict != "clean" {
-		t.Errorf("%+v", a)
+		t.Errorf("the verdict is %s, by %s", a.Verdict, a.Server)
+	}
+}
+
+// A server says which receipt is its newest when an audit begins, and may learn of later ones before it ends.
+func TestAReceiptIsAuditedThoughItsSignersLearnOfItLate(t *testing.T) {
+	s := newScene(t)
+	put, _, _ := s.lateExcerpt()
+	s.Alter(func(_ string, f frame.Frame) frame.Frame {
+		if x, ok := f.(*frame.Excerpt); ok && x.Start == nil {
+			x.Newest = 1
+		}
+		return f
+	})
+	if a := must(s.client.AuditReceipt(labtest.Context(t), put.Receipt(), nil)); a.Verdict != "clean" {
+		t.Errorf("the verdict is %s, by %s, which is said to withhold: %t", a.Verdict, a.Server, a.Withheld)
 	}
 }
 
