@@ -89,6 +89,31 @@ func TestRevertBringsBackNoKeyThatHadALease(t *testing.T) {
 	}
 }
 
+func TestAKeyThatHasGainedOrLostALeaseIsNotTheSame(t *testing.T) {
+	sh, u := unionShell(t)
+	lease := func(key string) {
+		put := session.Leased(client.Action{Kind: client.Put, Key: []byte(key), Value: []byte("v")}, 7)
+		if _, err := u.Client("c1").Txn(labtest.Context(t), client.Txn{Then: []client.Action{put}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	sh.ok("put gained/k v")
+	lease("lost/k")
+	then := decode[gateway.Snapshot](sh, sh.ok("snapshot --json")).Revision
+	lease("gained/k")
+	sh.ok("put lost/k v")
+
+	sh.write("lines", []byte(`{"key": "gained/k", "value": "v"}`))
+	if exit, said, _ := sh.try("import lines"); exit != exitConflict {
+		t.Errorf("the import ends with %d, and says %s", exit, said)
+	}
+	sh.want(0, fmt.Sprintf("revert --prefix gained/ --revision %d --apply", then), "Set 1 keys back")
+	sh.want(0, "import lines", "Wrote 0 records")
+	if exit, said, _ := sh.try(fmt.Sprintf("revert --prefix lost/ --revision %d --apply", then)); exit != exitConflict || !strings.Contains(said, "had a lease") {
+		t.Errorf("the revert ends with %d, and says %s", exit, said)
+	}
+}
+
 func TestARevertRefusesARevisionThatLacksADigit(t *testing.T) {
 	sh := gatewayShell(t)
 	sh.ok("put p/1 v")

@@ -115,5 +115,40 @@ func SyncDir(path string) error {
 	return errors.Join(sync(dir), dir.Close())
 }
 
+// SyncTree syncs a folder that some other program has written: its files, the folders below it, and its own name.
+func SyncTree(path string) error {
+	err := fs.WalkDir(os.DirFS(path), ".", func(name string, entry fs.DirEntry, err error) error {
+		switch full := filepath.Join(path, name); {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return SyncDir(full)
+		case entry.Type().IsRegular():
+			return syncFile(full)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// A service may be unable to read the folder above its own, which it then has not written either.
+	if err := SyncDir(parent(path)); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return nil
+}
+
+func syncFile(path string) error {
+	mode := os.O_RDONLY
+	if runtime.GOOS == "windows" { // which syncs only a file that is open for writing
+		mode = os.O_RDWR
+	}
+	f, err := os.OpenFile(path, mode, 0)
+	if err != nil {
+		return err
+	}
+	return finish(f)
+}
+
 // parent returns the folder that names path, even if path ends in a slash.
 func parent(path string) string { return filepath.Dir(filepath.Clean(path)) }

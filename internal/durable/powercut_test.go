@@ -43,6 +43,9 @@ func TestAPowerCutUndoesNothing(t *testing.T) {
 		"a replaced file": func() error {
 			return errors.Join(WriteFile("a/b/file", []byte("old"), 0o600), WriteFile("a/b/file", []byte("new"), 0o600))
 		},
+		"another program's folder": func() error {
+			return errors.Join(os.RemoveAll("a"), os.MkdirAll("a/b", 0o700), os.WriteFile("a/b/file", []byte("new"), 0o600), SyncTree("a"))
+		},
 		"a moved file": func() error {
 			return errors.Join(CreateFile("draft", []byte("new"), 0o600), Rename("draft", "a/b/file"))
 		},

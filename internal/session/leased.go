@@ -26,6 +26,9 @@ func LeaseIn(salt [reference.SaltSize]byte) int64 {
 	return int64(binary.BigEndian.Uint64(salt[len(leaseMark):]))
 }
 
+// Holds reports whether a get has found a value as a plain put would leave it. With a lease it would not last, so that is not the same.
+func (r *Result) Holds(value []byte) bool { return bytes.Equal(r.Value, value) && LeaseIn(r.Salt) == 0 }
+
 // clearLease keeps a random salt from naming a lease by chance.
 func clearLease(value reference.Value) {
 	if value[0] == leaseMark[0] && LeaseIn(value.Salt()) != 0 {

@@ -60,6 +60,11 @@ type present struct {
 	digest wire.Hash
 }
 
+// holds reports whether the record has a value, with a lease or without one. A lease decides whether the record stays.
+func (p *present) holds(value []byte, isLeased bool) bool {
+	return p.digest == wire.Sum(value) && p.Leased == isLeased
+}
+
 // A planner compares the present records with those that are wanted, as those come.
 type planner struct {
 	*Gateway
@@ -202,7 +207,7 @@ func (p *planner) readSigned(in io.Reader, take func(*line) error) (origin expor
 func (p *planner) want(key, value []byte, isLeased bool) {
 	now, exists := p.unmatched[string(key)]
 	delete(p.unmatched, string(key))
-	if p.isWanted[string(key)] = true; exists && now.digest == wire.Sum(value) {
+	if p.isWanted[string(key)] = true; exists && now.holds(value, isLeased) {
 		p.Same++
 		return
 	}
@@ -277,7 +282,7 @@ func (g *Gateway) checkReverted(ctx context.Context, r *Reversal) error {
 	for i := range r.Changes {
 		c := &r.Changes[i]
 		now, exists := all[string(c.Key())]
-		if isRight := exists == (c.Op == "put") && (!exists || now.digest == wire.Sum(c.To.Bytes())); c.isRepeat && !isRight {
+		if isRight := exists == (c.Op == "put") && (!exists || now.holds(c.To.Bytes(), false)); c.isRepeat && !isRight {
 			c.IsDone, c.LeftAlone = false, writtenSince
 		}
 	}

@@ -694,3 +694,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-slow-member-takes-seconds-to-replace.md](bug-slow-member-takes-seconds-to-replace.md): open; among 240 servers the slowest calls take seconds, and a firm's death fails some.
 - [bug-cold-overload-wastes-the-disk.md](bug-cold-overload-wastes-the-disk.md): open; an overload of cold gets is served at a third to a half of the device's rate.
 - [bug-audit-stops-at-an-old-newest-receipt.md](bug-audit-stops-at-an-old-newest-receipt.md): a receipt's audit could say that an honest signer withheld entries.
+- [bug-power-cut-spoils-a-copy.md](bug-power-cut-spoils-a-copy.md): a power cut spoilt a backup just after it was taken, or the directory of a server that had started on a copy.
+- [bug-leased-key-is-called-the-same.md](bug-leased-key-is-called-the-same.md): `revert` and `salvage apply` called a key right although it had a lease, which then deleted it.
+- [bug-salvage-undoes-a-revert.md](bug-salvage-undoes-a-revert.md): salvage repeated a lost overwrite or delete of a key that `revert` had found right.
+- [bug-salvage-file-misses-the-archive.md](bug-salvage-file-misses-the-archive.md): an evicted server's salvage file never reached its archive, nor did one that was copied before the archive's device was mounted.

@@ -13,6 +13,6 @@ It comes before the deletes, so `clear` either lists a salvaged key or keeps it 
 
 **Cost.** One more HTTP path. On recovered shards, two entries for each part, between which no key of it is created. After a `revert` of all keys, every lost insert goes to a person.
 
-**Limit.** A key that `revert` finds right is not written, so salvage still repeats a lost overwrite of it.
+A key that `revert` finds right is not written, which was [a further bug](bug-salvage-undoes-a-revert.md).
 
 **Tests.** `TestClearAndRevertLeaveATraceAfterARestore`, `TestOnlyWhatACallerMayWriteIsWritable`.

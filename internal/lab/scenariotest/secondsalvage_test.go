@@ -265,3 +265,52 @@ func TestSalvageUndoesNoDeleteInVainThatWasLostItself(t *testing.T) {
 		}
 	})
 }
+
+// A revert raises a fence on its prefix, and writes no key that it finds right.
+func TestSalvageRepeatsNoOverwriteThatARevertHasCovered(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		var late *disk.Memory
+		for _, key := range []string{"order/changed", "order/deleted", "other"} {
+			s.put(alice, key, "good")
+		}
+		s.Wait(3 * second)
+		s.loseAllSince(func() {
+			s.put(alice, "order/changed", "bad")
+			s.must(alice, session.Op{Kind: reference.Delete, Key: []byte("order/deleted")})
+			s.put(alice, "other", "lost")
+			late = s.backUpAfter(0)
+		})
+		s.expect(bob, "other", "good")
+		cancellations["of a range"](s, 0)
+		s.StartOn(c, late)
+		s.expectFrozen(c)
+		for range 2 {
+			if got := s.applySalvage(); got["order/changed"] != salvage.Conflict || got["order/deleted"] != salvage.Conflict || got["other"].NeedsPerson() {
+				s.Errorf("the verdicts are %v", got)
+			}
+		}
+		s.expect(bob, "order/changed", "good")
+		s.expect(bob, "order/deleted", "good")
+		s.expect(bob, "other", "lost")
+	})
+}
+
+func TestSalvageRepeatsAPutThatOnlyTookALeaseOff(t *testing.T) {
+	play(t, sim.Setting{}, func(s *scene) {
+		var late *disk.Memory
+		s.mustCommit(session.Txn{Then: []session.Action{session.Leased(session.Action{Kind: reference.Put, Key: []byte("seat"), Value: []byte("mine")}, 7)}})
+		s.Wait(3 * second)
+		s.loseAllSince(func() {
+			s.unrecorded(session.Op{Kind: reference.Put, Key: []byte("seat"), Value: []byte("mine")}, 20)
+			late = s.backUpAfter(0)
+		})
+		s.expect(bob, "k", "old")
+		s.StartOn(c, late)
+		s.expectFrozen(c)
+		s.awaitNoneFrozen()
+		outcomes, err := salvage.Apply(s.Charter(), s.listedFiles(), func(op session.Op) (*session.Result, error) { return s.unrecorded(op, 20), nil })
+		if err != nil || !s.unrecorded(get("seat"), 20).Holds([]byte("mine")) {
+			s.Errorf("the key still has its lease, after %+v: %v", outcomes, err)
+		}
+	})
+}

@@ -32,15 +32,16 @@ func TestAnEvictedServerSalvagesItsDiskByTheCharterAlone(t *testing.T) {
 	gone := s.Charter.ServerCalled(s.c)
 	s.Amend(charter.Change{Kind: charter.EvictServer, Name: gone.Name, Key: gone.Key.String()})
 
-	cfg := server.Config{Charter: s.Charter, Key: chartertest.Key(s.c), Dir: late, Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler)}
+	cfg := server.Config{Charter: s.Charter, Key: chartertest.Key(s.c), Dir: late, Archive: t.TempDir(), Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler)}
 	for range 2 {
 		if err := backup.Run(labtest.Context(t), cfg); !errors.Is(err, server.ErrEvicted) {
 			t.Fatalf("it ends with %v", err)
 		}
 	}
 	paths, _ := filepath.Glob(filepath.Join(late, salvage.FolderName, "*"))
-	if len(paths) != 1 {
-		t.Fatalf("its files are %v", paths)
+	archived, _ := filepath.Glob(filepath.Join(cfg.Archive, salvage.FolderName, "*"))
+	if len(paths) != 1 || len(archived) != 1 {
+		t.Fatalf("its files are %v, and its archive's %v", paths, archived)
 	}
 	content, err := os.ReadFile(paths[0])
 	s.must(err)

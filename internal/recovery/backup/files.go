@@ -156,6 +156,9 @@ func BeginUse(dir string) error {
 	if err := store.ClaimFolder(dir); err != nil { // a copy of another format must stay as it is
 		return err
 	}
+	if err := durable.SyncTree(dir); err != nil { // `cp` has not, and the server is about to sign on top of these files
+		return err
+	}
 	return markUsed(dir)
 }
 

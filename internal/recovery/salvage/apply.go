@@ -1,7 +1,6 @@
 package salvage
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -156,8 +155,8 @@ func (l loss) mayHaveLeftTrace() bool {
 	return l.Request.Op == reference.Delete && l.Era != 0 && l.Version == nil
 }
 
-// read returns a key's record, which may be a tombstone, and its value.
-func read(key []byte, call Caller) (reference.Record, []byte, error) {
+// read returns a key's record, which may be a tombstone, and the get's result.
+func read(key []byte, call Caller) (reference.Record, *session.Result, error) {
 	got, err := call(session.Op{Kind: reference.Get, Key: key, Ordered: true})
 	if err != nil {
 		return reference.Record{}, nil, err
@@ -166,16 +165,16 @@ func read(key []byte, call Caller) (reference.Record, []byte, error) {
 	if err != nil {
 		return reference.Record{}, nil, err
 	}
-	return result.Record, got.Value, nil
+	return result.Record, got, nil
 }
 
 func (l loss) repeat(union *charter.Charter, ofKey []loss, call Caller) (Verdict, error) {
 	q := &l.Request
-	now, value, err := read(q.Key, call)
+	now, got, err := read(q.Key, call)
 	switch {
 	case err != nil:
 		return "", err
-	case now.Exists() == (q.Op == reference.Put) && bytes.Equal(value, l.Value):
+	case now.Exists() == (q.Op == reference.Put) && got.Holds(l.Value):
 		return l.confirm(union, &now, call)
 	case !l.isFromBeforeRecovery(union, &now):
 		return Conflict, nil
@@ -198,6 +197,9 @@ func (l loss) repeat(union *charter.Charter, ofKey []loss, call Caller) (Verdict
 	if isOutdated, err := l.isOutdated(union, newest, call); err != nil || isOutdated {
 		return Conflict, err
 	}
+	if isCovered, err := l.isUnderALaterFence(union, &now, call); err != nil || isCovered {
+		return Conflict, err
+	}
 	result, err := call(session.Op{Kind: q.Op, Key: q.Key, Value: l.Value, If: true, Expect: expect})
 	if err != nil || result.Conflict {
 		return Conflict, err
@@ -217,19 +219,26 @@ func (l loss) condition(union *charter.Charter, now *reference.Record) (expect u
 	if export.IsReserved(l.Request.Key) { // only the product writes those
 		return reference.StillAbsent + now.Revision, true
 	}
-	expect, lowestBase := reference.StillAbsent+now.Revision, l.Index
-	for _, r := range l.laterRecoveries(union) {
+	if untouched, isTraced := l.untouched(union, now); isTraced {
+		return untouched, true
+	}
+	return reference.StillAbsent + now.Revision, l.in.IsUndeleted || len(l.laterRecoveries(union)) == 0
+}
+
+// untouched returns the condition that the shard has no trace from after the write was lost, if each recovery since has kept traces.
+func (l loss) untouched(union *charter.Charter, now *reference.Record) (expect uint64, isTraced bool) {
+	lowestBase, recoveries := l.Index, l.laterRecoveries(union)
+	for _, r := range recoveries {
 		if union.At(r.Era).Rules() < charter.SixthRules {
-			return reference.StillAbsent + now.Revision, l.in.IsUndeleted
+			return 0, false
 		}
 		if r.Survivor == 0 {
 			lowestBase = min(lowestBase, r.BaseIndex)
 		} else {
 			lowestBase = min(lowestBase, l.in.Kept)
 		}
-		expect = reference.Untouched + max(lowestBase, now.Index)
 	}
-	return expect, true
+	return reference.Untouched + max(lowestBase, now.Index), len(recoveries) > 0
 }
 
 // laterRecoveries returns those of the shard that may have lost the write, the newest first.

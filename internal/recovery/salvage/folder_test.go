@@ -68,11 +68,19 @@ func TestAFileReachesTheArchiveOnceThatCanBeWritten(t *testing.T) {
 	if _, err := bufio.NewReader(warnings).ReadString('\n'); errors.Join(err, os.Remove(archive)) != nil {
 		t.Fatal("the failure is not reported:", err)
 	}
-	for end := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
-		if got, _ := os.ReadFile(filepath.Join(archive, salvage.FolderName, name)); string(got) == "whole" {
-			return
-		} else if time.Now().After(end) {
-			t.Fatalf("the archive has %q", got)
+	awaitCopy := func() {
+		for end := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+			if got, _ := os.ReadFile(filepath.Join(archive, salvage.FolderName, name)); string(got) == "whole" {
+				return
+			} else if time.Now().After(end) {
+				t.Fatalf("the archive has %q", got)
+			}
 		}
 	}
+	awaitCopy()
+	go func() { _, _ = io.Copy(io.Discard, warnings) }()
+	if err := os.Rename(archive, archive+"-hidden"); err != nil { // as by a device that is mounted over it
+		t.Fatal(err)
+	}
+	awaitCopy()
 }

@@ -11,9 +11,11 @@ import (
 	"quayside.example/ledgerwatch/reference"
 )
 
-// A write is repeated only if nothing newer is known of its key. Most things that are newer leave a version, which shows. Two do not.
+// A write is repeated only if nothing newer is known of its key. Most things that are newer leave a version, which shows. Three do not.
 //
 // A client's delete of an absent key leaves a trace in the shard: see [reference.Untouched].
+//
+// A revert may find a key right as it is. It leaves a trace for its prefix.
 //
 // A run of [Apply] may write nothing, because the lost writes end where they began, or are left to a person. Files that end sooner would then
 // repeat an older write. So that run leaves a mark: a record beside the key, under the same access rule, which listings and watches leave out.
@@ -53,13 +55,35 @@ func (l loss) mark(reach uint64, call Caller) error {
 	}
 }
 
+// isUnderALaterFence reports whether a prefix of a present key has a trace from after the write was lost. A shard reads traces only for
+// an absent key, so this asks by creating a record that has the key as its prefix and lies in the same shard.
+func (l loss) isUnderALaterFence(union *charter.Charter, now *reference.Record, call Caller) (bool, error) {
+	untouched, isTraced := l.untouched(union, now)
+	if !isTraced || !now.Exists() || export.IsReserved(l.Request.Key) {
+		return false, nil
+	}
+	for n, shard := 0, union.ShardOf(l.Request.Key); ; n++ {
+		probe := export.BookkeepingKey(fmt.Appendf(nil, "%s\x00%d", l.Request.Key, n), nil)
+		if union.ShardOf(probe) != shard {
+			continue
+		}
+		result, err := call(session.Op{Kind: reference.Put, Key: probe, If: true, Expect: untouched})
+		if err != nil {
+			return false, err
+		}
+		if isTaken := result.Conflict && result.Found; !isTaken { // by an earlier run
+			return result.Conflict, nil
+		}
+	}
+}
+
 // readMark returns zeros if there is none. One that says anything else, or has been deleted, counts as settled.
 func readMark(key []byte, call Caller) (reach, revision uint64, err error) {
-	record, value, err := read(key, call)
+	record, got, err := read(key, call)
 	if err != nil || record.Revision == 0 {
 		return 0, 0, err
 	}
-	if _, malformed := fmt.Sscanf(string(value), reachFormat, &reach); malformed != nil {
+	if _, malformed := fmt.Sscanf(string(got.Value), reachFormat, &reach); malformed != nil {
 		reach = settled
 	}
 	return reach, record.Revision, nil

@@ -16,9 +16,9 @@ const mirrorEvery = 2 * time.Second
 // Mirror copies each new file to a second folder, until ctx ends. A file may be the last trace of its writes, and must outlive the server's disk.
 // It needs a goroutine for which nothing waits, since the other folder may hang.
 func (d Dir) Mirror(ctx context.Context, to Dir, logger *slog.Logger) {
-	copied, hasFailed := map[string]bool{}, false
+	hasFailed := false
 	for ticks := time.Tick(mirrorEvery); ; {
-		err := d.copyNew(to, copied)
+		err := d.CopyNew(to)
 		if err != nil && !hasFailed {
 			logger.Warn("cannot copy a salvage file to the archive, and will try again", "why", err)
 		}
@@ -31,18 +31,21 @@ func (d Dir) Mirror(ctx context.Context, to Dir, logger *slog.Logger) {
 	}
 }
 
-// copyNew takes files that are signed off too.
-func (d Dir) copyNew(to Dir, copied map[string]bool) error {
+// CopyNew copies the files that another folder lacks, also those that are signed off. It looks each time, as a device may have been mounted there since.
+func (d Dir) CopyNew(to Dir) error {
 	names, err := d.names()
 	for _, present := range names {
 		name := strings.TrimSuffix(present, signedOff)
-		if copied[name] || !strings.HasSuffix(name, Extension) {
-			continue
+		if strings.HasSuffix(name, Extension) && !to.has(name) {
+			err = errors.Join(err, to.Keep(name, d.copying(present)))
 		}
-		failed := to.Keep(name, d.copying(present))
-		copied[name], err = failed == nil, errors.Join(err, failed)
 	}
 	return err
+}
+
+func (d Dir) has(name string) bool {
+	_, err := os.Stat(filepath.Join(string(d), name))
+	return err == nil
 }
 
 // CopyTo copies every file under its present name, so that one which is signed off stays so.

@@ -1,0 +1,15 @@
+# A key with a lease was taken for the same as one without
+
+> **Current.** Fixed.
+
+**Found by** an independent, model-run test on real processes. Its scripts are `revert-leaves-a-lease` and `salvage-calls-a-leased-key-served`.
+
+**How it showed.** A job put a record again with a lease and the same value. `revert` called it right, exited with 0, and the lease then deleted it. Likewise `salvage apply` called a lost put `served` that had only taken a lease off.
+
+**Cause.** Both compared only the value's bytes. The lease is in its salt.
+
+**Fix.** Every command that asks whether a key is as a plain put would leave it also asks about the lease: `revert`, `salvage apply` and `import`, which had the same mistake. A key that has lost its lease is left alone by `revert`, and named.
+
+**Limit.** A listing says only whether a key has a lease, so `revert` takes one lease for another.
+
+**Tests.** `TestAKeyThatHasGainedOrLostALeaseIsNotTheSame`, `TestSalvageRepeatsAPutThatOnlyTookALeaseOff`.

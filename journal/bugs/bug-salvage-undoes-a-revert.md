@@ -1,0 +1,19 @@
+# Salvage repeated the writes that a revert had undone
+
+> **Current.** Fixed.
+
+**Found by** an independent, model-run test on real processes. Its script is `salvage-undoes-a-revert`.
+
+**How it showed.** A restore lost a bad job. `revert` found its keys right, and wrote nothing. `salvage apply` then repeated the job's overwrite and delete from a late disk.
+
+**Cause.** `revert` leaves [a trace](../what-salvage-may-repeat.md) for its prefix, but the rules read traces only for a key that is absent.
+
+**Options.** New rules came too late. To have `revert` write each key that it finds right would rewrite a whole union after a restore. A conditional delete of some absent key would read the traces, but leaves one of its own first.
+
+**Fix.** Before it overwrites or deletes a key, salvage creates an empty bookkeeping record on the condition `Untouched`. That record's key begins with the key, and is chosen to lie in its shard, so it meets the same prefixes' traces. If the condition fails, the key goes to a person.
+
+**Cost.** One hidden record for each such write. Any fence since the restore counts, so a delete of a range sends all lost writes under its keys' shared prefix to a person, as it already did for inserts.
+
+**Limit.** A recovery under rules 5 keeps no traces, so there salvage must come before `revert`.
+
+**Test.** `TestSalvageRepeatsNoOverwriteThatARevertHasCovered`.
