@@ -69,15 +69,10 @@ func (s *scene) awaitTelling() {
 // onAccount has Bob make a call that the oracle does not record, since its model of a key knows of no adds.
 func (s *scene) onAccount(op session.Op, seconds int) (data string) {
 	s.Helper()
-	return string(s.unrecorded(op, seconds).Value)
-}
-
-func (s *scene) unrecorded(op session.Op, seconds int) *session.Result {
-	s.Helper()
 	var result *session.Result
 	s.Do(bob, func(c *session.Session) { c.Start(op, 60*second, func(r *session.Result, _ error) { result = r }) })
 	s.await("the call on an account is answered", time.Duration(seconds)*second, func() bool { return result != nil })
-	return result
+	return string(result.Value)
 }
 
 // These say how far a coordinator gets.

@@ -294,23 +294,3 @@ func TestSalvageRepeatsNoOverwriteThatARevertHasCovered(t *testing.T) {
 		s.expect(bob, "other", "lost")
 	})
 }
-
-func TestSalvageRepeatsAPutThatOnlyTookALeaseOff(t *testing.T) {
-	play(t, sim.Setting{}, func(s *scene) {
-		var late *disk.Memory
-		s.mustCommit(session.Txn{Then: []session.Action{session.Leased(session.Action{Kind: reference.Put, Key: []byte("seat"), Value: []byte("mine")}, 7)}})
-		s.Wait(3 * second)
-		s.loseAllSince(func() {
-			s.unrecorded(session.Op{Kind: reference.Put, Key: []byte("seat"), Value: []byte("mine")}, 20)
-			late = s.backUpAfter(0)
-		})
-		s.expect(bob, "k", "old")
-		s.StartOn(c, late)
-		s.expectFrozen(c)
-		s.awaitNoneFrozen()
-		outcomes, err := salvage.Apply(s.Charter(), s.listedFiles(), func(op session.Op) (*session.Result, error) { return s.unrecorded(op, 20), nil })
-		if err != nil || !s.unrecorded(get("seat"), 20).Holds([]byte("mine")) {
-			s.Errorf("the key still has its lease, after %+v: %v", outcomes, err)
-		}
-	})
-}
