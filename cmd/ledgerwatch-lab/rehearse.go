@@ -37,6 +37,6 @@ func rehearseCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&o.Dir, "dir", "", "where to leave the files (default a new temporary directory)")
-	cmd.Flags().StringVar(&o.Previous, "previous", "", "a directory with the programs to upgrade from (default: build them from the source's history)")
+	cmd.Flags().StringVar(&o.Previous, "previous", "", "a directory with the programs to upgrade from: ead48d02 for rolling, 63a61d31 for upgrade (default: build them from the source's history)")
 	return cmd
 }
