@@ -32,6 +32,8 @@ In a union that runs in the test's process, `labtest` calls a server sound until
 ## Other causes
 
 - **`TestToolsLockAndLease` said "failed to revoke lease".** It gave `etcdctl` a minute by the environment. But version 3.4 sets a command's deadline before it reads that, so the limit was 5 s. Against a silent port, a variable of 1 s took 5.1 s, and the flag 1.1 s. The first guess, a revoke that is repeated and finds its lease gone, was wrong.
+- **`TestLongRestore` ran out of its step's two minutes** with the first patch. It read thousands of keys one after another, and each get waits for a sync. A slow disk also gave the load longer to write them. It now reads 32 at once, and passed with that patch in 72 s in all.
+- **`TestLongRolling` failed once with that patch, and is unchanged.** Each step waits until all ten shards are home at once, which need not happen while some server keeps stalling.
 
 ## How crowded CI is
 

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/gateway"
@@ -23,6 +25,9 @@ const uncopied = "s3"
 
 // passedWithin is how long after a write every member has a receipt for it, in a shard that is not held up.
 const passedWithin = 2 * time.Second
+
+// readsAtOnce keeps a slow disk from using up a step's time: there are thousands of keys, and each get waits for a sync.
+const readsAtOnce = 32
 
 type restore struct {
 	rehearsal
@@ -159,15 +164,22 @@ func (r *restore) findMissing(ctx context.Context) error {
 		return err
 	}
 	defer reader.Close()
-	var kept, lost int
-	for _, o := range r.before.Operations {
-		if !o.IsOnlyWrite() || o.Outcome != history.Answered {
-			continue
-		}
-		got, err := reader.Do(ctx, client.Op{Kind: client.Get, Key: []byte(o.Key)})
-		switch throughGateway := o.Client >= terms.Clients; {
-		case err != nil:
+	written := slices.DeleteFunc(slices.Clone(r.before.Operations), func(o history.Operation) bool { return !o.IsOnlyWrite() || o.Outcome != history.Answered })
+	results := make([]*client.Result, len(written))
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(readsAtOnce)
+	for i, o := range written {
+		reading.Go(func() (err error) {
+			results[i], err = reader.Get(ctx, []byte(o.Key))
 			return err
+		})
+	}
+	if err := reading.Wait(); err != nil {
+		return err
+	}
+	var kept, lost int
+	for i, o := range written {
+		switch got, throughGateway := results[i], o.Client >= terms.Clients; {
 		case got.Found && string(got.Value) != o.Value, !got.Found && r.began.Add(o.Return).Before(r.keptTo):
 			return fmt.Errorf("%v is not kept as it should be", &o)
 		case throughGateway && got.Found == reported[o.Key]:
