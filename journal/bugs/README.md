@@ -411,6 +411,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-locked-calls-return-to-the-cut-link.md](bug-locked-calls-return-to-the-cut-link.md): a step that had met a lock was sent into a link that was known to be cut.
 - [bug-shut-door-outlasts-the-flood.md](bug-shut-door-outlasts-the-flood.md): a door's own refusals kept it shut.
 - [bug-a-queue-at-one-key-paces-another-firm.md](bug-a-queue-at-one-key-paces-another-firm.md): servers slowed a healthy firm for another's own queue. Mended in part.
+- [bug-slow-syncs-pace-a-firm-and-end-its-leases.md](bug-slow-syncs-pace-a-firm-and-end-its-leases.md): servers took slow syncs for a flood, and held renewals behind other calls.
 - [bug-an-old-decline-puts-a-snapshot-to-a-vote.md](bug-an-old-decline-puts-a-snapshot-to-a-vote.md): a member that had declined once was never awaited again.
 - [bug-flood-starves-others-locks.md](bug-flood-starves-others-locks.md): a flood's delay lowered what a shared key can serve.
 - [bug-batches-are-refused-late.md](bug-batches-are-refused-late.md): the gate's door did not see the shards' queues.

@@ -1,6 +1,6 @@
 # One firm's queue at its own key had the servers slow another firm to a sixth
 
-> **Current.** Mended in part: after a stall of the disks, a busy firm can still be slowed for about ten seconds.
+> **Current.** Mended in part: after a stall of its followers' disks, a server can still slow a busy firm for about ten seconds. [Its own slow syncs no longer count](bug-slow-syncs-pace-a-firm-and-end-its-leases.md).
 
 **Found by** an independent, model-run test of [pacing](../doors-and-shares.md#a-share-for-each-firm), with the script `a-queue-at-one-key-paces-another-firm`.
 

@@ -7,8 +7,13 @@
 // for locks, and most of the server's entries are late. The limit falls until they are not. If those transactions starve all the same,
 // it falls until entries are nearly as quick as can be. At any other time there is none, since long rounds serve the most calls (journal/doors-and-shares.md).
 //
+// No limit speeds up a slow disk, so the time that an entry waits for the server's slow syncs does not count.
+// For any other cause, a limit that does not help is lifted.
+//
 // Attack: a firm feigns waits, and delays its vouches, to have another held back. Defence: the limit is never
 // below an eighth of what the server has lately taken, which is about an equal share.
+//
+// Attack: a flood poses as renewals of leases, which wait behind no other call. Defence: they have the same limit, and the firm's other calls pay for them.
 package pacing
 
 import (
@@ -40,12 +45,15 @@ const (
 	// Once entries have been late at floodReviews in a row, it is no slow sync, and this much is enough.
 	lastingFloodWeight = floodWeight / 2
 	// If the least limit has not helped at so many reviews in a row, the delay has another cause, and there is no limit for restsFor.
-	mostInVain, restsFor = 20, 10 * time.Second
+	// Each further rest is twice as long, up to longestRest, until entries are on time with no limit.
+	mostInVain, restsFor, longestRest = 20, 10 * time.Second, 80 * time.Second
+	// A sync of slowSync or more is remembered for syncsFor, and then until another ends. An entry may wait for two: the one under way, and its own.
+	slowSync, syncsFor, syncsAwaited = 20 * time.Millisecond, 500 * time.Millisecond, 2
 	// The peak takes about peakFor to be forgotten.
 	peakFor = time.Minute
 	// A firm may save up its rate for so long.
 	burst = 40 * time.Millisecond
-	// So many bytes of one firm's calls may be held.
+	// So many bytes of one firm's calls may be held, and as many of its renewals.
 	mostBytes = 8 << 20
 	// An ordered call counts for so many direct reads.
 	orderedWeight = 4
@@ -59,10 +67,11 @@ type Pacer struct {
 	entries, slow, late int           // since the last review
 	took                time.Duration // by those, in sum
 	lateReviews         int           // in a row at which most entries were late. Those with no entry do not count
-	inVain              int           // reviews in a row at which the least limit did not help
-	restsUntil          time.Duration
+	inVain              int           // reviews in a row at which the least limit did not help. Those with no entry do not count
+	rest, restsUntil    time.Duration // the last rest's length and end
 	reviewedAt          time.Duration
 	creditedAt          time.Duration
+	slowestSync, syncAt time.Duration // of late, and when it ended
 }
 
 type firm struct {
@@ -71,7 +80,12 @@ type firm struct {
 	rate, underWay           float64
 	seniors                  [2]senior // the last two
 	waitsUntil, starvesUntil time.Duration
-	credit                   float64
+	renewals, calls          lane
+}
+
+// A lane holds calls until its credit covers them.
+type lane struct {
+	credit float64
 	// The steps of transactions go first, since those may hold locks on other shards. So do the reads by which their clients find out that the shard serves.
 	steps, others []Held
 	bytes         int
@@ -126,21 +140,34 @@ func (p *Pacer) Take(id charter.Firm, from transport.Peer, q *frame.Call, now ti
 			return Pass
 		}
 	}
+	l := &f.calls
+	if mayRenewALease(q) {
+		l = &f.renewals
+	}
 	switch {
-	case f.bytes == 0 && (p.limit == 0 || f.credit > 0):
-		f.charge(q)
+	case l.bytes == 0 && p.covers(l):
+		f.charge(l, q)
 		return Pass
-	case f.bytes >= mostBytes:
+	case l.bytes >= mostBytes:
 		return Shed
 	}
 	kept := Held{from, *q, now}
-	if f.bytes += q.Size(); step != nil || q.Request.Op == reference.GetClock {
-		f.steps = append(f.steps, kept)
+	if l.bytes += q.Size(); step != nil || q.Request.Op == reference.GetClock {
+		l.steps = append(l.steps, kept)
 	} else {
-		f.others = append(f.others, kept)
+		l.others = append(l.others, kept)
 	}
 	return Keep
 }
+
+// mayRenewALease reports whether a call has the form of a renewal, of the get before it, or of a notice that it is late.
+func mayRenewALease(q *frame.Call) bool {
+	r := &q.Request
+	isGrant := r.If && r.Expect == 0
+	return charter.IsLeaseKey(r.Key) && r.Step == nil && !q.Direct && !isGrant
+}
+
+func (p *Pacer) covers(l *lane) bool { return p.limit == 0 || l.credit > 0 }
 
 // NoteFollowed learns who waits for locks from an entry that another server leads.
 // A starved firm sends few steps, and this server may lead none of them. Yet the calls that it takes delay that entry too.
@@ -180,18 +207,32 @@ func (f *firm) noteSenior(t *reference.Txn, now time.Duration) {
 	f.seniors = [...]senior{{began, now}, f.seniors[0]}
 }
 
-func (f *firm) charge(q *frame.Call) {
+// charge counts a call against its lane. A renewal counts against both, so the firm's rate is no higher for it.
+func (f *firm) charge(l *lane, q *frame.Call) {
 	w := weight(q)
-	f.taken, f.credit = f.taken+w, f.credit-w
+	f.taken, f.calls.credit = f.taken+w, f.calls.credit-w
+	if l == &f.renewals {
+		l.credit -= w
+	}
 }
 
 // Quickest is about the least time that one shard's entries take. It creeps up, so that a slower disk or way is learned.
 type Quickest struct{ took, at time.Duration }
 
+// NoteSync learns how long the disk took over a sync that has just ended. That must leave out any wait for the server's goroutine, which a flood lengthens.
+func (p *Pacer) NoteSync(took, now time.Duration) {
+	if took >= p.slowestSync || now-p.syncAt >= syncsFor {
+		p.slowestSync, p.syncAt = took, now
+	}
+}
+
 // NoteEntry learns how long an entry took that the server has led.
 func (p *Pacer) NoteEntry(q *Quickest, took, now time.Duration) {
 	q.took += time.Duration(float64(q.took) * (now - q.at).Seconds() / peakFor.Seconds())
 	q.took, q.at = min(cmp.Or(q.took, took), took), now
+	if p.slowestSync >= slowSync {
+		took = max(took-syncsAwaited*p.slowestSync, q.took)
+	}
 	p.took += took
 	if p.entries++; took > 2*q.took+slowSlack {
 		p.slow++
@@ -209,25 +250,30 @@ func (p *Pacer) Release(now time.Duration, handle func(Held)) {
 	earned := p.limit * (now - p.creditedAt).Seconds()
 	p.creditedAt = now
 	for _, f := range p.firms {
-		if f.credit = min(f.credit+earned, p.limit*burst.Seconds()); p.limit == 0 {
-			f.credit = 0
+		lanes := [...]*lane{&f.renewals, &f.calls}
+		for _, l := range lanes {
+			if l.credit = min(l.credit+earned, p.limit*burst.Seconds()); p.limit == 0 {
+				l.credit = 0
+			}
 		}
-		for f.bytes > 0 && (p.limit == 0 || f.credit > 0) {
-			if h := f.pop(); h.Call.Spend(now - h.at) {
-				f.charge(&h.Call)
-				handle(h)
+		for _, l := range lanes {
+			for l.bytes > 0 && p.covers(l) {
+				if h := l.pop(); h.Call.Spend(now - h.at) {
+					f.charge(l, &h.Call)
+					handle(h)
+				}
 			}
 		}
 	}
 }
 
-func (f *firm) pop() (h Held) {
-	queue := &f.steps
-	if len(f.steps) == 0 {
-		queue = &f.others
+func (l *lane) pop() (h Held) {
+	queue := &l.steps
+	if len(l.steps) == 0 {
+		queue = &l.others
 	}
 	h, (*queue)[0], *queue = (*queue)[0], Held{}, (*queue)[1:]
-	f.bytes -= h.Call.Size()
+	l.bytes -= h.Call.Size()
 	return h
 }
 
@@ -264,16 +310,22 @@ func (p *Pacer) floods(f *firm) bool {
 func (p *Pacer) review(now time.Duration) {
 	heaviest, waiter := p.measure(now)
 	least := max(p.peak/leastPart, lightPart*waiter)
-	isHolding := slices.ContainsFunc(p.firms, func(f *firm) bool { return f.bytes > 0 })
+	isHolding := slices.ContainsFunc(p.firms, func(f *firm) bool { return f.calls.bytes+f.renewals.bytes > 0 })
 	isStarving := slices.ContainsFunc(p.firms, func(f *firm) bool { return now < f.starvesUntil && lightPart*f.rate < heaviest })
 	isHarmed := waiter >= 0 && (2*p.late > p.entries || isStarving && 2*p.slow > p.entries)
 	isFlooded := heaviest > least && slices.ContainsFunc(p.firms, p.floods)
-	if p.inVain++; 2*p.late <= p.entries || p.limit == 0 || p.limit*fall > least {
+	if p.limit == 0 || p.limit*fall > least || p.lateReviews == 0 {
 		p.inVain = 0
+	} else if p.entries > 0 {
+		p.inVain++
+	}
+	if p.limit == 0 && p.lateReviews == 0 {
+		p.rest = 0
 	}
 	switch {
 	case p.inVain > mostInVain:
-		p.limit, p.restsUntil = 0, now+restsFor
+		p.rest = min(max(2*p.rest, restsFor), longestRest)
+		p.limit, p.restsUntil = 0, now+p.rest
 	case p.limit == 0:
 		if isHarmed && isFlooded && now >= p.restsUntil {
 			p.limit = max(heaviest*fall, least)
@@ -284,7 +336,7 @@ func (p *Pacer) review(now time.Duration) {
 		p.limit = 0
 	case waiter < 0:
 		p.limit /= fall
-	case isHolding:
+	case isHolding && (p.entries > 0 || p.lateReviews == 0):
 		p.limit *= rise
 	}
 	p.entries, p.slow, p.late, p.took, p.reviewedAt = 0, 0, 0, 0, now

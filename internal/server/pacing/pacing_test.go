@@ -24,6 +24,11 @@ type server struct {
 	quickest pacing.Quickest
 	now      time.Duration
 	offered  int // of the flood's calls in a step
+
+	posing    int // of those, which are copies of renewal
+	renewal   reference.Request
+	isStalled bool // no entry ends
+	syncTime  time.Duration
 }
 
 // run returns the share of the flood that is taken. An entry's time follows from how many of its calls were just taken.
@@ -32,8 +37,12 @@ func (s *server) run(t *testing.T, length, seniority time.Duration, entryTime fu
 	for range length / step {
 		s.now += step
 		taken := 0
-		for range s.offered {
-			if s.Take(heavy, transport.Peer{}, &frame.Call{Left: time.Second}, s.now) == pacing.Pass {
+		for i := range s.offered {
+			call := &frame.Call{Left: time.Second}
+			if i < s.posing {
+				call.Request = s.renewal
+			}
+			if s.Take(heavy, transport.Peer{}, call, s.now) == pacing.Pass {
 				taken++
 			}
 		}
@@ -45,7 +54,10 @@ func (s *server) run(t *testing.T, length, seniority time.Duration, entryTime fu
 			t.Fatal("a step that ends a transaction is held back")
 		}
 		s.Release(s.now, func(pacing.Held) { taken++ })
-		s.NoteEntry(&s.quickest, entryTime(taken), s.now)
+		if !s.isStalled {
+			s.NoteSync(s.syncTime, s.now)
+			s.NoteEntry(&s.quickest, entryTime(taken), s.now)
+		}
 		all += taken
 	}
 	return float64(all) / float64(s.offered*int(length/step))
