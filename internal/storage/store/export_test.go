@@ -15,6 +15,9 @@ func (s *Store) Downgrade() {
 // StaleHints returns how often a read has lacked a hint, or had a wrong one.
 func (c *Copy) StaleHints() uint64 { return c.stale.nodes + c.stale.records }
 
+// PreparedInMemory returns how many transactions of stored segments the copy keeps in memory.
+func (c *Copy) PreparedInMemory() int { return len(c.stillPrepared) }
+
 // MisplaceNodes makes the hints in all branches wrong, as the disk's collector would.
 func (c *Copy) MisplaceNodes() {
 	for _, l := range c.loadSubtrees([]trie.Ref{c.stored.ref}, true) {

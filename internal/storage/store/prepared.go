@@ -18,7 +18,8 @@ import (
 // A prepared is a step that has made a proposal, with what lay beside it.
 type prepared struct {
 	*reference.Step
-	beside reference.Value
+	beside      reference.Value
+	hasFinished bool // after its segment ended. That stores it all the same, since later entries may be undone
 }
 
 func (c *Copy) notePrepared(row *entryRow, list []reference.Preparation) {
@@ -30,7 +31,7 @@ func (c *Copy) notePrepared(row *entryRow, list []reference.Preparation) {
 	}
 	if e := c.whole(row); e != nil {
 		for _, p := range list {
-			c.open.prepared[p.Proposal] = prepared{e.Requests[p.Position].Step, e.Values[p.Position]}
+			c.open.prepared[p.Proposal] = prepared{Step: e.Requests[p.Position].Step, beside: e.Values[p.Position]}
 		}
 	}
 }
@@ -40,20 +41,33 @@ func (c *Copy) noteFinished(proposals []uint64) {
 		if _, isNew := c.open.prepared[proposal]; isNew {
 			delete(c.open.prepared, proposal)
 		} else {
-			delete(c.stillPrepared, proposal)
+			c.releasePrepared(proposal)
 			c.open.garbage.keys = append(c.open.garbage.keys, bytes.Clone(c.key(rowHeld, proposal)))
 		}
 	}
 }
 
-// storePrepared also keeps them in memory until well after their deadlines. The busier a shard is, the more of its transactions outlast
+// releasePrepared lets a finished transaction of an earlier segment leave memory: now, or when that segment is stored.
+func (c *Copy) releasePrepared(proposal uint64) {
+	delete(c.stillPrepared, proposal)
+	for _, s := range c.closed {
+		if p, ok := s.prepared[proposal]; ok {
+			p.hasFinished = true
+			s.prepared[proposal] = p
+		}
+	}
+}
+
+// storePrepared also keeps them in memory until they finish, or well after their deadlines. The busier a shard is, the more of its transactions outlast
 // their segments. To read each again for each of its values would make it busier still.
 func (c *Copy) storePrepared(s *segment) {
 	if c.stillPrepared == nil && len(s.prepared) > 0 {
 		c.stillPrepared = map[uint64]prepared{}
 	}
 	maps.Copy(c.stillPrepared, s.prepared)
-	maps.DeleteFunc(c.stillPrepared, func(_ uint64, p prepared) bool { return s.root.clock.Sub(p.Txn.Deadline) > reference.MaxLife })
+	maps.DeleteFunc(c.stillPrepared, func(_ uint64, p prepared) bool {
+		return p.hasFinished || s.root.clock.Sub(p.Txn.Deadline) > reference.MaxLife
+	})
 	for _, proposal := range slices.Sorted(maps.Keys(s.prepared)) {
 		p := s.prepared[proposal]
 		c.set(rowHeld, proposal, append(p.Txn.Append(nil), p.beside...))
@@ -81,7 +95,7 @@ func (c *Copy) parsePrepared(row []byte) prepared {
 	if t.Read(r); r.Err() != nil {
 		return prepared{}
 	}
-	return prepared{&reference.Step{Txn: t, Puts: t.Puts(c.store.checker.Charter(), c.shard)}, r.Rest()}
+	return prepared{Step: &reference.Step{Txn: t, Puts: t.Puts(c.store.checker.Charter(), c.shard)}, beside: r.Rest()}
 }
 
 // Txn returns a transaction that is unfinished after [Copy.Ran]. It is nil only if the Store has failed, or the copy diverged.

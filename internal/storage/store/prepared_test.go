@@ -86,6 +86,37 @@ func TestATransactionIsNotReadAgainUntilItIsOverdue(t *testing.T) {
 	}
 }
 
+func TestAFinishedTransactionLeavesMemoryWithoutAnotherCheckpoint(t *testing.T) {
+	t.Parallel()
+	c, _ := chartertest.New(4, 4, 1, 2)
+	union := evidencetest.NewUnion(c)
+	other := reference.Action{Op: reference.Get, Key: []byte(referencetest.Key(c, 1, "other"))}
+	var txns []*reference.Txn
+	var outcomes []reference.Receipt
+	for i := range (16 << 20) / reference.MaxValue { // which fill one segment
+		put := union.Put(referencetest.Key(c, 0, keyOf(i)), strings.Repeat("v", reference.MaxValue-i))
+		txn := union.Sign("c1", reference.Txn{Actions: []reference.Action{put, other}})
+		txns, outcomes = append(txns, txn), append(outcomes, union.Prepare(txn, 1, union.Prepare(txn, 0).Receipt()).Receipt())
+	}
+	u := truthOf(union)
+	u.takeIn(union)
+	lastPrepared := u.last()
+	for i, txn := range txns {
+		union.Ask(txn, 0, outcomes[i])
+	}
+	u.takeIn(union)
+	for name, finalFirst := range map[string]uint64{"stored and then finished": lastPrepared, "finished and then stored": 1} {
+		s := u.newServer().follow(finalFirst)
+		for _, e := range u.entries[finalFirst+1:] {
+			s.Append(e, store.Note{})
+		}
+		s.runAll()
+		if s.Settle(u.final(u.last())); len(s.Records().Unfinished()) > 0 || s.PreparedInMemory() > 0 {
+			t.Errorf("%s: %d are unfinished, and %d in memory", name, len(s.Records().Unfinished()), s.PreparedInMemory())
+		}
+	}
+}
+
 // H1401.
 func TestAShadowThatLacksAPreparedTransactionSaysSo(t *testing.T) {
 	t.Parallel()
