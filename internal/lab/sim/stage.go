@@ -31,6 +31,7 @@ type Setting struct {
 	Sites     int           // none, if zero
 	Shards    int           // one, if zero
 	Rules     uint16        // the newest, if zero. Under earlier ones it serves nothing until it is upgraded
+	Cache     int           // each server's, in bytes: 1 MiB if zero. With less, its disk says that reads wait, and it reads ahead
 	Rogue     charter.ID    // the server that can be given orders, if any. The oracle never counts on it
 }
 
@@ -43,7 +44,7 @@ func NewStage(seed uint64, setting Setting, opts Options) *Stage {
 	w := newWorld(seed, opts)
 	w.plan = plan{
 		firms: cmp.Or(setting.Firms, 7), size: cmp.Or(setting.Servers, setting.Firms, 7), shards: cmp.Or(setting.Shards, 1), latency: 2 * ms, syncIn: 4 * ms, roundEvery: 50 * ms,
-		retention: cmp.Or(setting.Retention, time.Hour), absence: cmp.Or(setting.Absence, 10*time.Minute), cacheBytes: 1 << 20,
+		retention: cmp.Or(setting.Retention, time.Hour), absence: cmp.Or(setting.Absence, 10*time.Minute), cacheBytes: cmp.Or(setting.Cache, 1<<20),
 	}
 	w.rules, w.sites = setting.Rules, setting.Sites
 	w.lease, w.storm.rogue = setting.Lease, setting.Rogue
@@ -220,6 +221,9 @@ func (s *Stage) Mislead(id charter.ID, behind time.Duration) { s.w.machines[id].
 
 // Image returns a copy of all that a server has synced, which nothing marks as a copy.
 func (s *Stage) Image(id charter.ID) *disk.Memory { return s.w.machines[id].disk.Crash() }
+
+// OwnReads returns how many rows a server's own goroutine has read since it started. What it has had read ahead does not count.
+func (s *Stage) OwnReads(id charter.ID) int { return s.process(id).ownReads }
 
 // Salvaged returns the files that a server has written.
 func (s *Stage) Salvaged(id charter.ID) salvage.Memory { return s.w.machines[id].salvaged }
