@@ -74,6 +74,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [contended-shards-in-turn.md](contended-shards-in-turn.md): where a busy key's time went when payments collapsed, and why rivals now take their shards in one order.
 - [what-a-payment-costs.md](what-a-payment-costs.md): what tags, smaller steps and outcomes that wait gain, and why the cost is not halved.
 - [a-payments-cost-again.md](a-payments-cost-again.md): why more payments failed than at 63a61d31, and why batches collapsed.
+- [what-limits-batches.md](what-limits-batches.md): why eight accounts take about 20,000 payments a second, and what rules 6 cost them.
 - [three-firms-sign-what-is-only-read.md](three-firms-sign-what-is-only-read.md): why a snapshot needs three claims, and what the check of books, consents and batches found.
 - [adds-wait-in-runs.md](adds-wait-in-runs.md): how an account takes payments while another's shard is stopped.
 - [batches-of-payments.md](batches-of-payments.md): many payments in one transaction, each with its own outcome and receipt.

@@ -58,7 +58,7 @@ By arithmetic the least is [about 1 ms](faster-payments.md#the-roofline). Nothin
 | With | 5,213; 4,987; 4,366 | 0.1%; 1.7%; 21% | 382; 1,002; 1,003 | 669; 706; 799 |
 
 On 32 cores, with 24 servers and 30,000 a second, **about 45% still failed.** 76af99e0 made 15,859, 15,067 and 16,338 a second with 18, 9 and 9% withheld. de848ec4 made 11,427, 12,259 and 15,246 with 23, 16 and 7%.
-Only 19 cores were in use, so the eight accounts' shards seem to be the limit. That was not traced.
+Only 19 cores were in use, so the eight accounts' shards seem to be the limit. [They are](what-limits-batches.md).
 On five cores, ead48d02 made 2,669, 5,383 and 5,373 in turns with 5,183, 5,301 and 5,267. One run with `--rules 5` made all 6,000, for 535 µs against about 690. So rules 6 seem to have cost what this change gains.
 
 It keeps such a transaction's frame in memory for 2 s beyond its deadline, and then until the shard's next checkpoint.

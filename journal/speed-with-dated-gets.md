@@ -43,7 +43,7 @@ The highest rate that held 50 ms in all three runs is 35,000 for etcd and 105,00
 | Batches: made a second | 15,100, 29,500, no report | 18,400, 25,100, 14,800 |
 | The same: failed | 31%, 0, no report | **34%, 3%, 46%** |
 
-One run of ead48d02's batches ended with no report, and its error was not kept. Today's batches never kept up, where ead48d02's did once. That is not traced.
+One run of ead48d02's batches ended with no report, and its error was not kept. Today's batches never kept up, where ead48d02's did once. [That was traced later](what-limits-batches.md).
 
 ## What stands in the way
 

@@ -98,6 +98,7 @@ On the four cores a cold even get read 4.2 pages for three members and a value, 
 
 **What stands in the way:** offered four times what its device can read, a union serves a third to a half of that. A call then costs twice the bytes. Probably most are read for calls whose callers have given up.
 The scheduler charges a call for processor time and not for its reads, so one round admits thousands. [A bound on held calls](what-storage-costs-held-calls.patch) is checked only between rounds, and gained nothing.
+[Counters later showed another cause](bugs/bug-cold-overload-wastes-the-disk.md), and that the default cache is large enough here.
 
 ## What failed, or was not built
 

@@ -693,7 +693,8 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-k15-unchecked-truncation.md](bug-k15-unchecked-truncation.md): a server could shorten an audit by saying that it had truncated its ledger.
 - [bug-answers-to-an-older-build.md](bug-answers-to-an-older-build.md): servers sent answers back to earlier builds of protocol 9, which then ended the connection.
 - [bug-slow-member-takes-seconds-to-replace.md](bug-slow-member-takes-seconds-to-replace.md): open; among 240 servers the slowest calls take seconds, and a firm's death fails some.
-- [bug-cold-overload-wastes-the-disk.md](bug-cold-overload-wastes-the-disk.md): open; an overload of cold gets is served at a third to a half of the device's rate.
+- [bug-cold-overload-wastes-the-disk.md](bug-cold-overload-wastes-the-disk.md): open; with a small cache, an overload of cold gets has servers read records twice.
+- [bug-finished-transactions-stay-in-memory.md](bug-finished-transactions-stay-in-memory.md): one that finished before its segment was stored stayed until a later checkpoint.
 - [bug-audit-stops-at-an-old-newest-receipt.md](bug-audit-stops-at-an-old-newest-receipt.md): a receipt's audit could say that an honest signer withheld entries.
 - [bug-power-cut-spoils-a-copy.md](bug-power-cut-spoils-a-copy.md): a power cut spoilt a backup just after it was taken, or the directory of a server that had started on a copy.
 - [bug-leased-key-is-called-the-same.md](bug-leased-key-is-called-the-same.md): `revert` and `salvage apply` called a key right although it had a lease, which then deleted it.
