@@ -103,12 +103,11 @@ func TestAKeyThatHasGainedOrLostALeaseIsNotTheSame(t *testing.T) {
 	lease("gained/k")
 	sh.ok("put lost/k v")
 
-	sh.write("lines", []byte(`{"key": "gained/k", "value": "v"}`))
-	if exit, said, _ := sh.try("import lines"); exit != exitConflict {
-		t.Errorf("the import ends with %d, and says %s", exit, said)
+	sh.ok("export --out own")
+	sh.want(0, "import own", "Wrote 0 records")
+	for _, keys := range []int{1, 0} {
+		sh.want(0, fmt.Sprintf("revert --prefix gained/ --revision %d --apply", then), fmt.Sprintf("Set %d keys back", keys))
 	}
-	sh.want(0, fmt.Sprintf("revert --prefix gained/ --revision %d --apply", then), "Set 1 keys back")
-	sh.want(0, "import lines", "Wrote 0 records")
 	if exit, said, _ := sh.try(fmt.Sprintf("revert --prefix lost/ --revision %d --apply", then)); exit != exitConflict || !strings.Contains(said, "had a lease") {
 		t.Errorf("the revert ends with %d, and says %s", exit, said)
 	}

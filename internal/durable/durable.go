@@ -115,27 +115,27 @@ func SyncDir(path string) error {
 	return errors.Join(sync(dir), dir.Close())
 }
 
-// SyncTree syncs a folder that some other program has written: its files, the folders below it, and its own name.
+// SyncTree syncs a folder that other code has written: its files, the folders below it, and its own name.
+// It passes over what this process may not read, such as a volume's lost+found, since the process cannot rely on that either.
 func SyncTree(path string) error {
 	err := fs.WalkDir(os.DirFS(path), ".", func(name string, entry fs.DirEntry, err error) error {
 		switch full := filepath.Join(path, name); {
 		case err != nil:
-			return err
 		case entry.IsDir():
-			return SyncDir(full)
+			err = SyncDir(full)
 		case entry.Type().IsRegular():
-			return syncFile(full)
+			err = syncFile(full)
 		}
-		return nil
+		return unlessForbidden(err)
 	})
-	if err != nil {
-		return err
+	return errors.Join(err, unlessForbidden(SyncDir(parent(path))))
+}
+
+func unlessForbidden(err error) error {
+	if errors.Is(err, fs.ErrPermission) {
+		return nil
 	}
-	// A service may be unable to read the folder above its own, which it then has not written either.
-	if err := SyncDir(parent(path)); !errors.Is(err, fs.ErrPermission) {
-		return err
-	}
-	return nil
+	return err
 }
 
 func syncFile(path string) error {

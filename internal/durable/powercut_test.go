@@ -69,3 +69,22 @@ func TestAPowerCutUndoesNothing(t *testing.T) {
 		})
 	}
 }
+
+// The test may run as root, so the refusal comes from the sync.
+func TestAFolderThatMayNotBeReadFailsNoSyncOfATree(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := errors.Join(os.MkdirAll("data/lost+found", 0o700), os.WriteFile("data/records", nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	usual, hasSyncedRecords := sync, false
+	defer func() { sync = usual }()
+	sync = func(f *os.File) error {
+		if hasSyncedRecords = hasSyncedRecords || f.Name() == "data/records"; f.Name() == "data/lost+found" {
+			return syscall.EACCES
+		}
+		return nil
+	}
+	if err := SyncTree("data"); err != nil || !hasSyncedRecords {
+		t.Errorf("the records are synced: %t; the error is %v", hasSyncedRecords, err)
+	}
+}

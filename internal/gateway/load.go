@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"net/http"
@@ -170,7 +171,7 @@ func (c *loading) reconcile(t *Item) (Fate, *Problem) {
 	if problem != nil {
 		return 0, problem
 	}
-	switch isSame := now.Found != t.Deleted && now.Holds(t.Value); {
+	switch isSame := now.Found != t.Deleted && bytes.Equal(now.Value, t.Value); {
 	case isSame && (!c.mayReplace && c.series == "" || export.IsBookkeeping(t.Key, uint32(len(t.Value)))):
 		return Same, nil
 	case !isSame && !c.mayReplace:

@@ -8,7 +8,9 @@
 
 **Cause.** Both compared only the value's bytes. The lease is in its salt.
 
-**Fix.** Every command that asks whether a key is as a plain put would leave it also asks about the lease: `revert`, `salvage apply` and `import`, which had the same mistake. A key that has lost its lease is left alone by `revert`, and named.
+**Fix.** Both now also ask about the lease. A key that has lost its lease is left alone by `revert`, and named.
+
+**Undone.** `import` got the same comparison at first. A second tester found that a union's own export then conflicted with its unchanged leased keys. An import writes no such key in either case, so it goes by the value alone again.
 
 **Limit.** A listing says only whether a key has a lease, so `revert` takes one lease for another.
 

@@ -10,6 +10,8 @@
 
 **Fix.** `durable.SyncTree` syncs a folder that other code has written. Every copy passes through it before it gets its name, and again before its first use.
 
+The first mend failed on a folder that it might not read, so a server that is not root would not start on a volume with `lost+found`. A second tester found that (`TestAFolderThatMayNotBeReadFailsNoSyncOfATree`).
+
 **Cost.** One sync for each file of a copy, twice.
 
 **Not covered.** A stopped server's own directory that an operator copies by hand is no backup, and is not synced. To sync every file at each start would slow every restart.
