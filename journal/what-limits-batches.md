@@ -34,8 +34,19 @@ Nearly every batch names all eight accounts, so each of their shards takes two s
 | Waits for its window, or for anything else | 0 | 0 |
 | The busiest server's own goroutine was at work | 80%; 74%; 76% | 70%; 69%; 69% |
 
-The 68% is the mean of three busy shards that one server led. A segment ended after about 31 batches, or up to 38 at a leader that waited. Two such in 74 ms are some 30,000 payments a second at the very best.
+The 68% is the mean of three busy shards that one server led. A segment ended after about 30 batches. Two such in 74 ms are 26,000 payments a second at best.
 A longer trip lowers that in proportion, and one slow shard holds up every batch. That is also why a crowded host costs so much.
+A leader that always waited also ran 11 to 29% more steps than the others. Probably clients ask it again, which was not traced.
+
+To check the cause, a later build ran in turns with one whose `evidence.Reach` was 8, which the rules do not allow. The host withheld 2 to 5%.
+
+| | Made a second | Failed |
+|---|---|---|
+| As it is | 15,202; 19,923; 17,714 | 45%; 24%; 28% |
+| A reach of 8 | 21,276; 23,745; 21,024 | 15%; 3%; 23% |
+
+So that limit costs a fifth, and **without it 30,000 would still be missed.** The next limit is probably the busiest server's own goroutine.
+An earlier try of this comparison had a quarter to over half of its time withheld. Its runs made 700 to 12,600 a second, and one ended with no report.
 
 A segment ends once its proof would take 2.5 MiB. These are the kB that a step adds to that, on four servers after 20 s, from one run each:
 
