@@ -188,6 +188,7 @@ The change can stay, as how crowded a machine is makes a poor test. `TestFollowe
 | `TestARunningUnion` | That just one seat is away after a drain | It waits for that |
 | `TestToolsLockAndLease` | That `etcdctl` takes its time-out from the environment | The same minute, as a flag |
 | `TestNoRecordOfALateRenewalOutlastsTheFirmsLeases`, `TestAtTheQuotaNoGatewayEndsAnyOfManyLeasesWhoseRenewalsWaitAtAnother` | That the scene is set within a lease's term | Renewals are held from before the grant |
+| The three tests of `backup` that use `seatStandIn` | That a stand-in keeps from filling at the second try | The scene is set again until one does, for up to two minutes. Their checks are the same, but only a stand-in that always fills now fails the set-up |
 | `TestLongRestore` | That thousands of gets in a row fit in a step | The same gets and checks, 32 at a time |
 | The test and race stages of CI | That each union has the cores that it needs | [Fewer packages run at once](tests-that-fail-by-chance.md#how-crowded-ci-is). The tests are the same |
 **`TestAReceiptIsAuditedThoughItsFirstSignerWithholds` and `TestAGetsReceiptIsAuditedThoughOneSignerSuppliesNothing`** failed together in one run of CI. The first never set up its scene: it waited for one named server to lead, and for no entry to follow its put during a walk of the whole ledger. With slow syncs neither came about.

@@ -33,6 +33,7 @@ In a union that runs in the test's process, `labtest` calls a server sound until
 
 - **`TestToolsLockAndLease` said "failed to revoke lease".** It gave `etcdctl` a minute by the environment. But version 3.4 sets a command's deadline before it reads that, so the limit was 5 s. Against a silent port, a variable of 1 s took 5.1 s, and the flag 1.1 s. The first guess, a revoke that is repeated and finds its lease gone, was wrong.
 - **`TestLongRestore` ran out of its step's two minutes** with the first patch. It read thousands of keys one after another, and each get waits for a sync. A slow disk also gave the load longer to write them. It now reads 32 at once, and passed with that patch in 72 s in all.
+- **A stand-in in the tests of `backup` fetched the records twice running,** and its scene allowed for once. With syncs that stall for up to 2 s it was seen without the mark of a stand-in at 2 seatings in about 100. In the one that was traced, it had found no line-up that would do for over a time-out. Why it found none was not traced.
 - **`TestLongRolling` failed once with that patch, and is unchanged.** Each step waits until all ten shards are home at once, which need not happen while some server keeps stalling.
 
 ## How crowded CI is
@@ -42,4 +43,5 @@ While the host withheld half of seven cores, short tests took 4 s alone and 16 s
 With eight packages at once, CI could come near that. `TestRogues`, which judges promises of 5 and 10 s, failed twice on such crowded cores, with the stalls of the first patch.
 
 So the race stage now runs four packages at once on 32 cores, and the searches of the model have left it for the idle cores. In the test and race stages, the unions of rogues and attackers have the machine to themselves. In the test stage, so do the packages that only compute.
+With twenty other unions on its seven cores, `TestAnAuditOfATruncatedLedgerIsClean` also ran out of time under the race detector, as its servers kept losing the union's time.
 Every test still runs, with the same limits. A union that is starved still fails, which is [a known bug](bugs/bug-k19-starved-unions-keep-changing.md).

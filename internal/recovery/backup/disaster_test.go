@@ -227,17 +227,21 @@ func TestAShardWhoseServersAreAllGoneBeginsEmptyOnOthers(t *testing.T) {
 	s.expect("lost", false)
 }
 
-// seatStandIn replaces c by a server that lacks the records. That fetches them if the machine stalls as it is seated, and the scene is then set again.
+// seatStandIn replaces c by a server that lacks the records. That rightly fetches them if the machine stalls as it is seated,
+// so the scene is set again until one lacks them.
 func (s *scene) seatStandIn() charter.ID {
-	s.wipe(s.c)
-	var h client.ShardStatus
-	s.Await(func(status client.Status) error {
-		if h = status.Shards[0]; !h.Serving || slices.Contains(h.Members[:], s.Charter.ServerCalled(s.c).ID) {
-			return errors.New("it is not replaced")
+	for ctx := labtest.Context(s.t); ctx.Err() == nil; {
+		s.wipe(s.c)
+		var h client.ShardStatus
+		s.Await(func(status client.Status) error {
+			if h = status.Shards[0]; !h.Serving || slices.Contains(h.Members[:], s.Charter.ServerCalled(s.c).ID) {
+				return errors.New("it is not replaced")
+			}
+			return nil
+		})
+		if len(h.StandIns) == 1 {
+			return h.StandIns[0]
 		}
-		return nil
-	})
-	if len(h.StandIns) == 0 {
 		s.Start(s.c)
 		s.AwaitHome()
 		for _, id := range h.Members {
@@ -246,9 +250,9 @@ func (s *scene) seatStandIn() charter.ID {
 				s.Start(name)
 			}
 		}
-		s.wipe(s.c)
 	}
-	return s.awaitStandIn()
+	s.t.Fatal("every stand-in has fetched the records")
+	return 0
 }
 
 func (s *scene) awaitStandIn(except ...string) (standIn charter.ID) {
