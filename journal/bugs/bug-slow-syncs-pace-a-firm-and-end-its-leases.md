@@ -30,6 +30,9 @@
 
 The second fails because the strict limit must go below a healthy pool's rate. The fourth fails because a ping's figure includes the wait for the server's goroutine, so a flood excused itself.
 
+**The script afterwards,** one run each. No put failed and no lease ended with syncs of about 30, 100 or 125 ms, or with only two of the four servers slow.
+With 400 ms no lease ended, but 72% of the puts were refused. So they were in the control, where nobody waits for a lock, and 80% at ead48d02. That is not the pacer, and was not traced.
+
 **Cost.** A flood that itself makes syncs slow is held back only for the delay beyond two of them. A flood that the least limit does not help is left alone for longer.
 
 **Left.** The pacer knows nothing of a follower's disk or of the network, so `TestNobodyIsHeldBackAfterAStallOfTheDisks` stays marked. A firm whose renewals alone exceed its limit still has them wait.
