@@ -199,6 +199,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 
 ## Overload and failover
 
+- [replacing-a-slow-member.md](replacing-a-slow-member.md): which waits took seconds among 240 servers, and four mends that were tried there.
 - [when-all-are-slow.md](when-all-are-slow.md): why nobody loses a seat for stalls while those are common.
 - [slow-machines.md](slow-machines.md): counting a server's stalls; and two stalls of the union's time.
 - [verdicts-on-settling.md](verdicts-on-settling.md): what is left of mass failures and slow returns; the peak's time-outs.
