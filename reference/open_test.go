@@ -17,3 +17,12 @@ func TestUnderRules5AStalledShortfallKeepsNoCreditOut(t *testing.T) {
 	b.Pass(3 * reference.MaxLife)
 	b.expect(b.Prepare(b.txn(credit(payer, 100)), 0), "prepared")
 }
+
+func TestUnderRules5ASpentConsentIsNotCalledShort(t *testing.T) {
+	knownbug.Open(t, "paid-consent-repeat-is-denied", "short")
+	b := bankUnder(t, charter.FifthRules)
+	body := reference.Txn{Actions: b.payment(80, 0).Actions}
+	body.Consents = b.consented(1, func(c *reference.Consent) { c.Terms = b.Sign("c1", body).Terms() }).Consents
+	b.expect(b.Commit(b.Sign("c1", body)), "committed")
+	b.expect(b.Commit(b.Sign("c1", body)), "aborted denied")
+}

@@ -105,6 +105,13 @@ func TestAKeyThatHasGainedOrLostALeaseIsNotTheSame(t *testing.T) {
 
 	sh.ok("export --out own")
 	sh.want(0, "import own", "Wrote 0 records")
+	sh.ok("export --format jsonl --out lines --prefix gained/")
+	sh.write("earlier", bytes.ReplaceAll(sh.read("lines"), []byte(`"leased":true,`), nil))
+	sh.want(0, "revert --prefix gained/ --export earlier --apply", "Set 0 keys back, and left 0 alone")
+	sh.write("by-hand", []byte(`{"key": "gained/k", "value": "v"}`))
+	if exit, said, _ := sh.try("revert --prefix gained/ --export by-hand --apply"); exit != exitConflict || !strings.Contains(said, "with a lease") {
+		t.Errorf("the revert to a hand-written line ends with %d, and says %s", exit, said)
+	}
 	for _, keys := range []int{1, 0} {
 		sh.want(0, fmt.Sprintf("revert --prefix gained/ --revision %d --apply", then), fmt.Sprintf("Set %d keys back", keys))
 	}

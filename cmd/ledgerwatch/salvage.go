@@ -147,13 +147,13 @@ The others need a person, and make the exit status 1:
   add          an add was lost
   transaction  a part of one was lost; "torn" shows what other shards have kept
   doubtful     the server had not run the request, which may have been a retry, or refused by its condition, a quota or the access rules;
-               or the key is absent, and its shard was recovered under rules 5, which keep no trace of a delete that finds nothing: see --none-deleted
+               or its shard was recovered under rules 5, which keep no trace of a delete or revert that writes nothing: see --none-deleted
   denied       its writer, or this client, may not write the key; for an import's bookmark, run that import again`,
 	})
 	m := memberFlags(cmd, charter.Client)
 	// This repeats inserts after a recovery under rules 5, as earlier releases did. It is off by default, as it can undo a delete.
 	// Give it once the firms know that there was none. There is no gain to measure (journal/what-salvage-may-repeat.md).
-	isUndeleted := cmd.Flags().Bool("none-deleted", false, "after a recovery under rules 5, put absent keys back too: you know that no client has deleted them since")
+	isUndeleted := cmd.Flags().Bool("none-deleted", false, "repeat writes after a recovery under rules 5: you know that no client has deleted or reverted their keys since")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		c, cl, err := m.openAuditor(cmd)
 		if err != nil {

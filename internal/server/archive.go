@@ -12,9 +12,13 @@ func (cfg *Config) startArchive(checker *charter.Checker) *archive.Writer {
 	if cfg.Archive == "" {
 		return nil
 	}
-	return archive.Start(archive.Config{
-		Dir: cfg.Archive, Note: filepath.Join(cfg.Dir, "archived-in"), Checker: checker, Signer: charter.NewSigner(cfg.Charter, cfg.Key), Logger: cfg.Logger,
-	})
+	where := cfg.archivePlace()
+	where.Checker, where.Signer, where.Logger = checker, charter.NewSigner(cfg.Charter, cfg.Key), cfg.Logger
+	return archive.Start(*where)
+}
+
+func (cfg *Config) archivePlace() *archive.Config {
+	return &archive.Config{Dir: cfg.Archive, Note: filepath.Join(cfg.Dir, "archived-in")}
 }
 
 // openArchive has the archive, if there is one, told of every entry that is run.

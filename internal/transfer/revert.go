@@ -74,6 +74,8 @@ type planner struct {
 	isWanted  map[string]bool
 	// mayLack says that the export may have left out a record, which then is not deleted.
 	mayLack func(*gateway.Record) bool
+	// mayOmitLeases says that the file is JSON lines, whose earlier programs and authors do not say which keys had a lease.
+	mayOmitLeases bool
 }
 
 // PlanRevert works out a reversal, and writes nothing. It holds each key in memory, and the values that are to be put.
@@ -132,7 +134,7 @@ func (p *planner) listEarlier(ctx context.Context) error {
 	limits, err := p.List(ctx, &Listing{Prefix: p.Prefix, Revision: p.Revision, Values: true}, func(records []gateway.Record) error {
 		for _, r := range records {
 			hadKeys = true
-			p.want(r.Key(), r.Bytes(), r.Leased)
+			p.want(r.Key(), r.Bytes(), r.Leased, r.Revision)
 		}
 		return nil
 	})
@@ -151,9 +153,11 @@ func (p *planner) readExport(in *bufio.Reader) (err error) {
 	isDeleted, readers := map[string]bool{}, allReaders(p.charter())
 	take := func(l *line) error {
 		readers.saw(l.key())
+		var revision uint64
 		if l.Past != nil && len(l.Past.Versions) > 0 {
-			newest = max(newest, l.Past.Versions[0].Revision)
+			revision = l.Past.Versions[0].Revision
 		}
+		newest = max(newest, revision)
 		switch key := l.key(); {
 		case !l.hasValue() && !l.Deleted || !bytes.HasPrefix(key, p.Prefix) || export.IsReserved(key):
 		case p.isWanted[string(key)] || isDeleted[string(key)]:
@@ -161,12 +165,13 @@ func (p *planner) readExport(in *bufio.Reader) (err error) {
 		case l.Deleted:
 			isDeleted[string(key)] = true
 		default:
-			p.want(key, l.value(), l.Leased)
+			p.want(key, l.value(), l.Leased, revision)
 		}
 		return nil
 	}
 	var origin export.Origin
-	if title, _ := in.Peek(len(export.Title)); string(title) == export.Title {
+	title, _ := in.Peek(len(export.Title))
+	if p.mayOmitLeases = string(title) != export.Title; !p.mayOmitLeases {
 		origin, err = p.readSigned(in, take)
 	} else if origin, err = readLines(in, take); origin.ID != "" { // it was exported, and not written by hand
 		isOwn := origin.Union == p.charter().Union().String()
@@ -204,10 +209,12 @@ func (p *planner) readSigned(in io.Reader, take func(*line) error) (origin expor
 }
 
 // want takes a record that a key is to hold. One that had a lease is not put back, since nothing would ever end it: a lock would stay held.
-func (p *planner) want(key, value []byte, isLeased bool) {
+func (p *planner) want(key, value []byte, isLeased bool, revision uint64) {
 	now, exists := p.unmatched[string(key)]
 	delete(p.unmatched, string(key))
-	if p.isWanted[string(key)] = true; exists && now.holds(value, isLeased) {
+	p.isWanted[string(key)] = true
+	differsByLease := exists && now.holds(value, !isLeased)
+	if exists && now.holds(value, isLeased) || differsByLease && now.Revision == revision {
 		p.Same++
 		return
 	}
@@ -215,6 +222,8 @@ func (p *planner) want(key, value []byte, isLeased bool) {
 	c := Change{Record: now.Record, Op: "put", To: gateway.SpellValue(value)}
 	if isLeased {
 		c.LeftAlone = "it had a lease, and would come back without one"
+	} else if differsByLease && p.mayOmitLeases {
+		c.LeftAlone = "it has that value with a lease, and the file may not say whether it had one"
 	}
 	p.add(c)
 }

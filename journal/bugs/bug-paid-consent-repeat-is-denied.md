@@ -12,4 +12,6 @@ An independent, model-run test found it, by the script `paid-consent-repeat-is-d
 
 **Tests.** `TestARepeatTakesElseThoughItsConsentHasLapsed` and `TestASpentConsentIsNotCalledShort`.
 
+**Open under rules 5,** whose results cannot change: a spent consent is still called short (`TestUnderRules5ASpentConsentIsNotCalledShort`).
+
 **Rejected.** To let a lapsed consent forbid only a branch that writes would not protect a union at rules 5, and an expired consent would lend the right to compare for ever.

@@ -8,6 +8,6 @@
 
 **Cause.** Only a serving server's background task made the copies, and it remembered which it had made.
 
-**Fix.** It remembers nothing, and looks at the archive each time. A server also makes the copies as it ends, whether it is evicted or stopped as planned, and says if that fails.
+**Fix.** It remembers nothing, and looks at the archive each time. A server also makes the copies as it ends, whether it is evicted or stopped as planned, and says if that fails, or if the device is not mounted. A second tester found that last case.
 
 **Tests.** `TestAnEvictedServerSalvagesItsDiskByTheCharterAlone`, `TestAFileReachesTheArchiveOnceThatCanBeWritten`.

@@ -14,6 +14,6 @@
 
 **Cost.** One hidden record for each such write. Any fence since the restore counts, so a delete of a range sends all lost writes under its keys' shared prefix to a person, as it already did for inserts.
 
-**Limit.** A recovery under rules 5 keeps no traces, so there salvage must come before `revert`.
+**Rules 5** keep no traces, and a second tester showed the same loss there. So every such write is now `doubtful`, as lost inserts already were, unless the operator gives `--none-deleted`.
 
-**Test.** `TestSalvageRepeatsNoOverwriteThatARevertHasCovered`.
+**Tests.** `TestSalvageRepeatsNoOverwriteThatARevertHasCovered`, `TestUnderRules5SalvageLeavesAnOverwriteToAPerson`.

@@ -294,3 +294,20 @@ func TestSalvageRepeatsNoOverwriteThatARevertHasCovered(t *testing.T) {
 		s.expect(bob, "other", "lost")
 	})
 }
+
+func TestUnderRules5SalvageLeavesAnOverwriteToAPerson(t *testing.T) {
+	play(t, sim.Setting{Rules: charter.FifthRules}, func(s *scene) {
+		s.put(alice, "other", "good")
+		s.Wait(3 * second)
+		if got := s.salvageAfter(func(*scene, uint64) {}); got["other"] != salvage.Doubtful {
+			s.Errorf("the verdicts are %v", got)
+		}
+		s.expect(bob, "other", "good")
+		files := s.listedFiles(c)
+		for _, f := range files {
+			f.IsUndeleted = true
+		}
+		s.applyFiles(files)
+		s.expect(bob, "other", "lost")
+	})
+}

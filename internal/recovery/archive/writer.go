@@ -284,7 +284,7 @@ func (w *Writer) write(b *batch) (err error) {
 	}
 	t.previous, err = writeFile(t.volume.file(t.files), h, parcels, w.cfg.Signer, &w.yielder)
 	if t.files, t.number = t.files+1, h.number; err == nil && !w.hasNoted && w.cfg.Note != "" {
-		err = durable.WriteFile(w.cfg.Note, w.note(), 0o600)
+		err = durable.WriteFile(w.cfg.Note, w.cfg.note(), 0o600)
 		w.hasNoted = err == nil
 	}
 	return err
@@ -340,24 +340,20 @@ func (t *tail) beginVolume(dir string, now time.Time) error {
 	return durable.MkdirAll(t.volume.path, 0o700)
 }
 
-func (w *Writer) note() []byte {
-	path, _ := filepath.Abs(w.cfg.Dir) // it is only compared
+func (cfg *Config) note() []byte {
+	path, _ := filepath.Abs(cfg.Dir) // it is only compared
 	return []byte(path + "\n")
 }
 
-// checkMounted refuses to begin an archive where the server has had one. Its device is then likely not mounted, and the new
+// CheckMounted refuses to begin an archive where the server has had one. Its device is then likely not mounted, and the new
 // files would lie on the wrong disk, where the next mount hides them.
-func (w *Writer) checkMounted() error {
-	if days, _ := listDays(w.cfg.Dir); len(days) > 0 || w.cfg.Note == "" {
+func (cfg *Config) CheckMounted() error {
+	if days, _ := listDays(cfg.Dir); len(days) > 0 || cfg.Note == "" || durable.IsAbsent(cfg.Note) {
 		return nil
 	}
-	if durable.IsAbsent(w.cfg.Note) {
-		w.hasNoted = false
-		return nil
-	}
-	noted, err := os.ReadFile(w.cfg.Note)
-	if err == nil && bytes.Equal(noted, w.note()) {
-		return fmt.Errorf("its earlier files are not there: mount its device, or delete %s to begin a new archive", w.cfg.Note)
+	noted, err := os.ReadFile(cfg.Note)
+	if err == nil && bytes.Equal(noted, cfg.note()) {
+		return fmt.Errorf("its earlier files are not there: mount its device, or delete %s to begin a new archive", cfg.Note)
 	}
 	return err
 }
@@ -365,9 +361,10 @@ func (w *Writer) checkMounted() error {
 // findTail reads the newest volume that has a sound file. Positions count only up to the first file that is missing or damaged,
 // so that the mender brings again what that held.
 func (w *Writer) findTail(c *charter.Charter) (*tail, error) {
-	if err := w.checkMounted(); err != nil {
+	if err := w.cfg.CheckMounted(); err != nil {
 		return nil, err
 	}
+	w.hasNoted = w.hasNoted && !durable.IsAbsent(w.cfg.Note)
 	if err := durable.MkdirAll(w.cfg.Dir, 0o700); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
@@ -33,6 +34,12 @@ func TestAnEvictedServerSalvagesItsDiskByTheCharterAlone(t *testing.T) {
 	s.Amend(charter.Change{Kind: charter.EvictServer, Name: gone.Name, Key: gone.Key.String()})
 
 	cfg := server.Config{Charter: s.Charter, Key: chartertest.Key(s.c), Dir: late, Archive: t.TempDir(), Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler)}
+	note := filepath.Join(late, "archived-in")
+	s.must(os.WriteFile(note, []byte(cfg.Archive+"\n"), 0o600))
+	if err := backup.Run(labtest.Context(t), cfg); !errors.Is(err, server.ErrEvicted) || !strings.Contains(err.Error(), "mount its device") {
+		t.Fatalf("without its archive's device it ends with %v", err)
+	}
+	s.must(os.Remove(note))
 	for range 2 {
 		if err := backup.Run(labtest.Context(t), cfg); !errors.Is(err, server.ErrEvicted) {
 			t.Fatalf("it ends with %v", err)

@@ -27,7 +27,7 @@ const (
 	Conflict    Verdict = "conflict"    // the key has changed since the base, a client may have deleted it, or another file knows more
 	Add         Verdict = "add"         // an add was lost
 	Transaction Verdict = "transaction" // a part of a transaction was lost
-	Doubtful    Verdict = "doubtful"    // the server had not run the request, which may have been refused or a repeat; or nothing can show that an absent key was not deleted
+	Doubtful    Verdict = "doubtful"    // the server had not run the request, which may have been refused or a repeat; or nothing can show that the key was not deleted or reverted
 	Denied      Verdict = "denied"      // its writer, or the client that would repeat it, may not write the key
 )
 
@@ -211,18 +211,17 @@ func (l loss) repeat(union *charter.Charter, ofKey []loss, call Caller) (Verdict
 }
 
 // condition returns one that holds while a key is as it has just been read, and no client has deleted it in vain since the write was lost.
-// There is none for an absent key if the shard was recovered under rules that keep no trace of such deletes.
+// It is not known to be enough if the shard was recovered under rules that keep no trace of such deletes, or of a revert.
 func (l loss) condition(union *charter.Charter, now *reference.Record) (expect uint64, isKnown bool) {
-	if now.Exists() {
-		return now.Revision, true
-	}
-	if export.IsReserved(l.Request.Key) { // only the product writes those
-		return reference.StillAbsent + now.Revision, true
-	}
-	if untouched, isTraced := l.untouched(union, now); isTraced {
+	untouched, isTraced := l.untouched(union, now)
+	isOwn := export.IsReserved(l.Request.Key) // only the product writes those
+	switch isKnown = isTraced || isOwn || l.in.IsUndeleted || len(l.laterRecoveries(union)) == 0; {
+	case now.Exists():
+		return now.Revision, isKnown
+	case isTraced && !isOwn:
 		return untouched, true
 	}
-	return reference.StillAbsent + now.Revision, l.in.IsUndeleted || len(l.laterRecoveries(union)) == 0
+	return reference.StillAbsent + now.Revision, isKnown
 }
 
 // untouched returns the condition that the shard has no trace from after the write was lost, if each recovery since has kept traces.

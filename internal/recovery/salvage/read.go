@@ -33,7 +33,7 @@ type File struct {
 	IsWhole bool
 	// End is the newest time in its ledger and its records.
 	End reference.Time
-	// IsUndeleted is the caller's word that no client has deleted its keys since they were lost. It counts only where the shard has kept no trace of that.
+	// IsUndeleted is the caller's word that no client has deleted or reverted its keys since they were lost. It counts only where the shard has kept no trace of that.
 	IsUndeleted bool
 }
 
