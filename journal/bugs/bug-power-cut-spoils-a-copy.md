@@ -16,4 +16,4 @@ The first mend failed on a folder that it might not read, so a server that is no
 
 **Not covered.** A stopped server's own directory that an operator copies by hand is no backup, and is not synced. To sync every file at each start would slow every restart.
 
-**Test.** `TestAPowerCutUndoesNothing` checks the function. The two scripts need a loop device, and check that it is called.
+**Tests.** `TestAPowerCutUndoesNothing`, `TestACopyIsSyncedWhenItIsMadeAndBeforeItsFirstUse`. The two scripts cut the power of a loop device.

@@ -12,7 +12,7 @@
 
 **Fix.** Before it overwrites or deletes a key, salvage creates an empty bookkeeping record on the condition `Untouched`. That record's key begins with the key, and is chosen to lie in its shard, so it meets the same prefixes' traces. If the condition fails, the key goes to a person.
 
-**Cost.** One hidden record for each such write. Any fence since the restore counts, so a delete of a range sends all lost writes under its keys' shared prefix to a person, as it already did for inserts.
+**Cost.** One hidden record for each such write. A firm at its quota cannot create it, so a lost delete is then `denied`, and goes to a person (the script `salvage-cannot-delete-at-the-quota`). Any fence since the restore counts, so a delete of a range sends all lost writes under its keys' shared prefix to a person, as it already did for inserts.
 
 **Rules 5** keep no traces, and a second tester showed the same loss there. So every such write is now `doubtful`, as lost inserts already were, unless the operator gives `--none-deleted`.
 

@@ -236,7 +236,7 @@ func create(to string, fill func(dir string, m *Manifest) error) (*Manifest, err
 	if err := os.WriteFile(filepath.Join(partial, ManifestFile), manifest, 0o600); err != nil {
 		return nil, err
 	}
-	if err := durable.SyncTree(partial); err != nil { // a disk leaves some files unsynced, and the manifest has the hash of each
+	if err := syncTree(partial); err != nil { // a disk leaves some files unsynced, and the manifest has the hash of each
 		return nil, err
 	}
 	return m, durable.Rename(partial, to)

@@ -24,6 +24,9 @@ const usedFile = "backup-in-use"
 // copyFile tells a copy that has lost its manifest from a server's own disk. Its name sorts first, so a transfer that is cut short has it.
 const copyFile = "0-backup"
 
+// syncTree is a variable so that a test can see what is synced.
+var syncTree = durable.SyncTree
+
 // A File is one file of a copy, as it was when the copy was made.
 type File struct {
 	Name   string `json:"name"` // within the copy, with slashes
@@ -156,7 +159,7 @@ func BeginUse(dir string) error {
 	if err := store.ClaimFolder(dir); err != nil { // a copy of another format must stay as it is
 		return err
 	}
-	if err := durable.SyncTree(dir); err != nil { // `cp` has not, and the server is about to sign on top of these files
+	if err := syncTree(dir); err != nil { // `cp` has not, and the server is about to sign on top of these files
 		return err
 	}
 	return markUsed(dir)

@@ -48,3 +48,12 @@ func TestACopyThatHasLostBothMarkersIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyIsSyncedWhenItIsMadeAndBeforeItsFirstUse(t *testing.T) {
+	s := newScene(t, 4, 4)
+	made, placed := s.backUp(s.a), t.TempDir()
+	s.must(errors.Join(os.CopyFS(placed, os.DirFS(made)), backup.BeginUse(placed)))
+	if !backup.WasSyncedUnused(made) || !backup.WasSyncedUnused(placed) {
+		t.Errorf("the backup is synced: %t, and its copy: %t", backup.WasSyncedUnused(made), backup.WasSyncedUnused(placed))
+	}
+}
