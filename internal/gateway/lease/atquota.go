@@ -64,7 +64,9 @@ func (b *Book) stampLate(ctx context.Context, late map[ID]uint64) {
 	}
 	var stamping sync.WaitGroup
 	for id, revision := range late {
-		stamping.Go(func() { b.stamp(ctx, keyOf(b.terms, id), revision) })
+		if revision != 0 {
+			stamping.Go(func() { b.stamp(ctx, keyOf(b.terms, id), revision) })
+		}
 	}
 	stamping.Wait()
 }

@@ -32,7 +32,12 @@ type inHand struct {
 
 // Hold notes that a holder has asked for a renewal which must wait. The lease does not end until release is called, which must happen once.
 func (b *Book) Hold(id ID) (release func(hasFailed bool)) {
-	b.changeCount(func(c *countdown) { c.beginRenewal(id, b.timer()) })
+	b.changeCount(func(c *countdown) {
+		c.beginRenewal(id, b.timer())
+		if c.mayBeResting() {
+			b.rouse()
+		}
+	})
 	return func(hasFailed bool) {
 		b.changeCount(func(c *countdown) { c.endRenewal(id, hasFailed, b.timer()) })
 	}
@@ -63,11 +68,18 @@ func (b *Book) tellOfLate(ctx context.Context, e Expiry) {
 	}
 }
 
-// takeLate returns the leases whose renewals are late, with the revisions of their records, and takes them to be named in a notice.
+// mayBeResting reports whether the gateway knows of no lease. It may then have no watch, and hears of a new one only by its next listing.
+func (c *countdown) mayBeResting() bool { return len(c.leases) == 0 }
+
+// takeLate returns the leases whose renewals are late, with the revisions of their records or 0 if those are unknown, and takes them to be named in a notice.
 func (c *countdown) takeLate(now time.Duration) map[ID]uint64 {
 	late := map[ID]uint64{}
 	for id, waiting := range c.renewing {
-		if l := c.leases[id]; l != nil && l.term > 0 && now-waiting.since >= l.term/lateAfter && len(late) < reference.MaxValue/idBytes {
+		l := c.leases[id]
+		if l == nil && c.mayBeResting() { // another gateway may only just have granted it, for the shortest term
+			l = &count{term: MinTerm * time.Second}
+		}
+		if l != nil && l.term > 0 && now-waiting.since >= l.term/lateAfter && len(late) < reference.MaxValue/idBytes {
 			late[id], waiting.since = l.revision, now
 		}
 	}

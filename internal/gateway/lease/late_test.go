@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"sync/atomic"
@@ -83,6 +84,39 @@ func TestANoticeIsDeletedAgainIfThatHasFailed(t *testing.T) {
 		}
 		if o.deletes.Load() != 2 {
 			t.Errorf("the notice has got %d deletes in two rounds", o.deletes.Load())
+		}
+	})
+}
+
+// notetaker is a store that only takes notices.
+type notetaker struct {
+	store
+	notices chan []byte
+}
+
+func (n notetaker) Do(_ context.Context, op client.Op) (*client.Result, error) {
+	n.notices <- op.Value
+	return &client.Result{}, nil
+}
+
+// Another gateway has granted the lease, and this one lists the leases only every few seconds.
+func TestALateRenewalOfAnUnlistedLeaseIsNamedInANotice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, _, e := withANotice()
+		n := notetaker{notices: make(chan []byte, 100)}
+		b.client = n
+		go b.tellOfLate(t.Context(), e)
+		defer b.Hold(5)(false)
+		select {
+		case notice := <-n.notices:
+			if !bytes.Equal(notice, noticeOf(map[ID]uint64{5: 0})) {
+				t.Errorf("the notice is %x", notice)
+			}
+		case <-time.After(MinTerm * time.Second / 2):
+			t.Fatal("half of the shortest term has passed with no notice")
+		}
+		if len(b.wake) == 0 {
+			t.Error("the gateway does not list the leases, and so could not stamp this one at the quota")
 		}
 	})
 }
