@@ -116,7 +116,7 @@ func (g *Gateway) mayRecall(w http.ResponseWriter, txn *client.Txn) bool {
 		repeat := txn.Actions(txn.RepeatBranch())
 		return mayRead(records...) && (session.Writes(repeat) || caller.Transact(&client.Txn{Else: repeat}) == nil)
 	}
-	return txn.IdempotencyKey != "" && mayRead(txn.Homes(g.client.Charter(), 0))
+	return txn.IdempotencyKey != "" && mayRead(txn.Homes(g.client.Charter(), 0)) && mayRead(txn.BranchHomes()...)
 }
 
 // repeatAsWrite answers a transaction whose idempotency key is in use. Its first copy may have come over etcd's API, and been made as one write.

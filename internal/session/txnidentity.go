@@ -31,6 +31,54 @@ func (t *Txn) Homes(c *charter.Charter, sender charter.ID) (home, other []byte) 
 	return home, other
 }
 
+// BranchHomes returns each key, in order, with which the idempotency key of a transaction that compares values may be stored. It is nil if there is only one.
+// Each branch is a try of its own there, and one that issues passes over the sums of issues. Gateways of ead48d02 look for it nowhere else.
+func (t *Txn) BranchHomes() [][]byte {
+	lowest := slices.MinFunc(slices.Collect(t.Keys), bytes.Compare)
+	if !isSumOfIssues(lowest) || !slices.ContainsFunc(t.If, func(c Compare) bool { return c.Target == FieldValue }) {
+		return nil
+	}
+	homes := [][]byte{lowest}
+	for _, branch := range [...]Branch{Then, Else} {
+		if slices.ContainsFunc(t.Actions(branch), func(a Action) bool { return a.Kind == reference.Add && !isSumOfIssues(a.Key) }) {
+			homes = append(homes, t.tryAt(branch).lowestBesideSums())
+		}
+	}
+	if slices.SortFunc(homes, bytes.Compare); len(homes) == 1 {
+		return nil
+	}
+	return slices.CompactFunc(homes, bytes.Equal)
+}
+
+// HomeOfBranch returns which of the [Txn.BranchHomes] a sender uses for a branch.
+func (t *Txn) HomeOfBranch(c *charter.Charter, sender charter.ID, branch Branch) []byte {
+	try := t.tryAt(branch)
+	if try.findIssuesOf(c, sender); len(try.issues) == 0 {
+		return slices.MinFunc(slices.Collect(t.Keys), bytes.Compare)
+	}
+	return try.lowestBesideSums()
+}
+
+func (t *Txn) lowestBesideSums() []byte {
+	return slices.MinFunc(slices.DeleteFunc(slices.Collect(t.Keys), isSumOfIssues), bytes.Compare)
+}
+
+// tryAt returns what the try that takes a branch names. It leaves out the other branch if that writes.
+func (t *Txn) tryAt(branch Branch) *Txn {
+	try := &Txn{If: t.If, Then: t.Actions(branch)}
+	for _, actions := range [...][]Action{t.Then, t.Else} {
+		if !Writes(actions) {
+			try.Else = actions
+		}
+	}
+	return try
+}
+
+// MayName reports whether a try can name a key, and still have its idempotency key stored with home.
+func MayName(home, key []byte) bool {
+	return bytes.Compare(key, home) >= 0 || isSumOfIssues(key) && !isSumOfIssues(home)
+}
+
 // FiledAt returns a transaction whose idempotency key is stored with one of the request's [Txn.Homes], which it must name. Nil leaves that to the shards.
 func FiledAt(home []byte, t Txn) Txn {
 	t.home = home

@@ -17,6 +17,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-second-salvage-undoes-a-transaction.md](bug-second-salvage-undoes-a-transaction.md): a key that salvage left to a person got no mark, so an older file brought it back.
 - [bug-backup-without-its-markers.md](bug-backup-without-its-markers.md): a backup without `backup.json` and `0-backup` passed for a disk, and was not checked.
 - [bug-late-renewal-ends-at-another-gateway.md](bug-late-renewal-ends-at-another-gateway.md): in an overload, a gateway ended leases whose renewals waited at the firm's other gateway.
+- [bug-unlisted-lease-gets-no-notice.md](bug-unlisted-lease-gets-no-notice.md): a gateway told nobody of a late renewal until it had listed that lease.
 - [bug-notices-outlast-the-leases.md](bug-notices-outlast-the-leases.md): the notices of late renewals stayed in listings after every lease had ended.
 - [bug-flipped-bit-hides-in-many-receipts.md](bug-flipped-bit-hides-in-many-receipts.md): damage beyond the newest 256 MiB of kept receipts went unseen, and lost a receipt.
 - [bug-second-restore-revives-given-up-writes.md](bug-second-restore-revives-given-up-writes.md): a backup from before an earlier restore, and far beyond its base, revives given-up writes (open).
@@ -190,6 +191,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-two-framings-accepted.md](bug-two-framings-accepted.md): a request with two framings was stored with its chunks' marks.
 - [bug-salvage-revives-a-lease.md](bug-salvage-revives-a-lease.md): `salvage apply` repeated a lease's grant, and stopped for good at an import's bookmark.
 - [bug-revert-says-set-back.md](bug-revert-says-set-back.md): a repeated revert took its first outcomes for new ones.
+- [bug-releases-store-an-issue-apart.md](bug-releases-store-an-issue-apart.md): two releases stored one issue's idempotency key in different places. Open at gateways of ead48d02.
 - [bug-repeated-issue-takes-both-branches.md](bug-repeated-issue-takes-both-branches.md): the tries of one issue stored its idempotency key in different places.
 - [bug-restored-shard-drops-consents.md](bug-restored-shard-drops-consents.md): after a restore, a transaction was rewritten without its consents.
 - [bug-restore-makes-a-repeat-pay-twice.md](bug-restore-makes-a-repeat-pay-twice.md): only the record's shard could stop a repeat.

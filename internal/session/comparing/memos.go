@@ -42,7 +42,7 @@ func (j *judge) withKeepers(try session.Txn) session.Txn {
 		isMet[c.ShardOf(key)] = true
 	}
 	for key := range j.txn.Keys {
-		if shard := c.ShardOf(key); !isMet[shard] {
+		if shard := c.ShardOf(key); !isMet[shard] && session.MayName(j.lowest, key) {
 			try, isMet[shard] = j.naming(key, try), true
 		}
 	}
@@ -85,7 +85,7 @@ func isRepeat(r *session.TxnResult, err error) bool {
 
 func (j *judge) beginWithOneMemo() {
 	j.hasOneMemo = true
-	j.try(j.reading(), j.forbidden, session.Then, func(r *session.TxnResult, err error) {
+	j.try(j.reading(), j.forbiddenAtHome(), session.Then, func(r *session.TxnResult, err error) {
 		switch {
 		case isTurnedDown(err):
 			j.recallAny(err, session.Else)

@@ -14,9 +14,14 @@ import (
 type ending = func(*session.TxnResult, error)
 
 // startAtHome fixes the key with which the idempotency key is stored, once for all tries. If the request has two homes, an earlier copy's counts.
+// If its branches have homes of their own, the judge chooses among those: see homes.go.
 func (c Client) startAtHome(txn session.Txn, deadline time.Time, done ending) {
 	if txn.IdempotencyKey == "" {
 		c.startChecked(txn, deadline, done)
+		return
+	}
+	if homes := txn.BranchHomes(); homes != nil {
+		newJudge(c, txn, deadline, done).findHome(homes, func(found []byte) { c.startChecked(session.FiledAt(found, txn), deadline, done) })
 		return
 	}
 	home, other := txn.Homes(c.Charter(), c.Self)
@@ -38,7 +43,14 @@ func (c Client) startAtHome(txn session.Txn, deadline time.Time, done ending) {
 
 // findMemo asks whether the request's idempotency key is stored with some key. It changes nothing.
 func (c Client) findMemo(txn session.Txn, home []byte, deadline time.Time, done func(isFound bool, err error)) {
-	look := session.Txn{If: []session.Compare{never(home)}, IdempotencyKey: txn.IdempotencyKey, IdempotencyBody: []byte("look")} // no memo has this body
+	c.look(lookAt(home, txn), deadline, done)
+}
+
+func lookAt(home []byte, txn session.Txn) session.Txn {
+	return session.Txn{If: []session.Compare{never(home)}, IdempotencyKey: txn.IdempotencyKey, IdempotencyBody: []byte("look")} // no memo has this body
+}
+
+func (c Client) look(look session.Txn, deadline time.Time, done func(isFound bool, err error)) {
 	c.Transact(session.Tentative(look), deadline, func(_ *session.TxnResult, err error) {
 		if err == nil || isTurnedDown(err) {
 			done(errors.Is(err, session.ErrReused), nil)
