@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -98,7 +99,53 @@ func TestACopyOfABatchThatHasMissedAnAmendmentDoesNotBeginItAgain(t *testing.T) 
 		Probe: func(_ []byte, done func(error)) { done(nil) },
 		Get:   func(get client.Op, done func(*client.Result, error)) { c.Start(get, time.Minute, done) },
 	}.Start([]client.Transfer{{Record: "pay/2", From: "acct/a", To: "acct/b", Amount: 500}}, func(outcomes []batching.Outcome) { ended <- outcomes })
-	if o := (<-ended)[0]; o.Err == nil || !strings.Contains(o.Err.Error(), "yet to hear of an amendment") {
+	if o := (<-ended)[0]; o.State != batching.Short {
+		t.Errorf("its outcome is %v: %v", o.State, o.Err)
+	}
+	d.holds("acct/a", "1000")
+}
+
+func TestThePartOfABatchPaysNothingAgainFromAnAccountThatAnAmendmentOpened(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1, underFifthRules)
+	d := door{t, g}
+	d.setAccess(u, slices.DeleteFunc(barringFees()["shut by default"], func(r charter.Rule) bool { return r.Prefix == "acct/" }), 403)
+	switchToRules6(u, d)
+	d.setAccess(u, nil, 200)
+	d.openTheDay()
+	batch := []string{paying("pay/1", "a", "b", 1), paying("pay/2", "a", "b", 2), paying("pay/3", "a", "b", 500)}
+	d.wantOutcomes("ok ok short", batch, gateway.IdempotencyHeader, "one")
+	d.want(200, "DELETE", "/v1/kv/pay/2", "")
+	d.want(200, "PUT", "/v1/kv/acct/a", "1000")
+	d.wantOutcomes("unknown unknown", batch[1:], gateway.IdempotencyHeader, "one")
+	d.holds("acct/a", "1000")
+}
+
+func TestAFirstClaimThatIsHeldAcrossTwoAmendmentsFindsTheCopyThatCameBetween(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1, underFifthRules)
+	d, c, before := door{t, g}, u.Client("c5"), u.Charter
+	d.openTheDay()
+	transact := func(txn client.Txn, done func(*client.TxnResult, error)) { c.StartTxn(txn, time.Minute, done) }
+	var held func()
+	ended := make(chan []batching.Outcome, 1)
+	batching.Door{
+		Name: "two", Self: before.Named("c5").ID, Charter: c.Charter, Now: time.Now, Transact: transact,
+		Claim: func(txn client.Txn, done func(*client.TxnResult, error)) {
+			if held == nil {
+				held = func() { transact(txn, done) }
+			} else {
+				transact(txn, done)
+			}
+		},
+		Probe: func(_ []byte, done func(error)) { done(nil) },
+		Get:   func(get client.Op, done func(*client.Result, error)) { c.Start(get, time.Minute, done) },
+	}.Start([]client.Transfer{{Record: "pay/2", From: "acct/a", To: "acct/b", Amount: 500}}, func(outcomes []batching.Outcome) { ended <- outcomes })
+	d.setAccess(u, barringFees()["shut by default"], 403)
+	d.payTwoCalls()
+	d.setAccess(u, nil, 200)
+	held()
+	if o := (<-ended)[0]; o.State != batching.Short {
 		t.Errorf("its outcome is %v: %v", o.State, o.Err)
 	}
 	d.holds("acct/a", "1000")

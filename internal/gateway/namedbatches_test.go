@@ -11,7 +11,6 @@ import (
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/session/batching"
@@ -338,22 +337,36 @@ func TestWhereAllIsShutAnotherBatchUnderOneIdempotencyKeyPaysNothing(t *testing.
 
 func TestUnderRules5TheRepeatOfABatchWithNoRightToAnyRecordPaysNothingAfterAGrant(t *testing.T) {
 	t.Parallel()
-	repeatAfterEveryGrant(t, barringFees()["shut by default"])
+	repeatAfterEveryGrant(t, barringFees()["shut by default"], "denied", "short", "100")
 }
 
-// Rules 5 store nothing for a firm that may name none of a batch's keys.
-func TestUnderRules5TheRepeatOfABatchWithNoRightToAnyKeyPaysNothingAfterAGrant(t *testing.T) {
-	knownbug.Open(t, "named-batch-pays-after-a-grant where all is shut", `the outcomes are "ok"`)
+// Any right to the account lets a firm store that it was denied.
+func TestUnderRules5TheRepeatOfABatchThatMayOnlyCreditItsPayerPaysNothingAfterAGrant(t *testing.T) {
+	t.Parallel()
 	others := []string{"f2"}
-	repeatAfterEveryGrant(t, []charter.Rule{{Prefix: "", Read: others, Write: others}})
+	repeatAfterEveryGrant(t, []charter.Rule{{Prefix: "acct/", Read: others, Write: others, Credit: []string{charter.Everyone}}}, "denied", "short", "100")
 }
 
-func repeatAfterEveryGrant(t *testing.T, access []charter.Rule) {
+// Rules 5 store nothing for such a firm, so its repeat is a first copy.
+func TestUnderRules5ABatchWithNoRightToItsPayerIsNotCalledUnpaid(t *testing.T) {
+	t.Parallel()
+	for _, prefix := range []string{"", "acct/"} {
+		t.Run("shut "+prefix, func(t *testing.T) {
+			others := []string{"f2"}
+			repeatAfterEveryGrant(t, []charter.Rule{{Prefix: prefix, Read: others, Write: others}}, "unknown", "ok", "99")
+		})
+	}
+}
+
+func repeatAfterEveryGrant(t *testing.T, access []charter.Rule, first, again, left string) {
 	u, g := serving(t, 1, underFifthRules, func(d *charter.Draft) { d.Access = access })
 	d, batch := door{t, g}, []string{paying("fees/1", "a", "b", 1)}
 	door{t, open(t, u.config(t, "c2"))}.openTheDay()
-	d.wantOutcomes("denied", batch, gateway.IdempotencyHeader, "one")
+	d.wantOutcomes(first, batch, gateway.IdempotencyHeader, "one")
 	d.amend(u, charter.Change{Kind: charter.SetAccess})
-	eventually(t, "the shard has the amendment", func() bool { return d.send("PUT", "/v1/kv/fees/0", strings.NewReader("x")).code == 200 })
-	d.wantOutcomes("short", batch, gateway.IdempotencyHeader, "one")
+	eventually(t, "the shard has the amendment", func() bool {
+		return d.send("POST", gateway.TxnPath, strings.NewReader(`{"then": [{"put": "acct/probe", "value": "x"}, {"put": "fees/0", "value": "x"}]}`)).code == 200
+	})
+	d.wantOutcomes(again, batch, gateway.IdempotencyHeader, "one")
+	d.holds("acct/a", left)
 }

@@ -53,6 +53,26 @@ func (p *payer) anchors() (keys [][]byte) {
 	return keys
 }
 
+// inOrderOfRights returns those of some keys at which the firm could ever claim. Those that it could use first come first, so an amendment only adds to the end.
+func (p *payer) inOrderOfRights(rest [][]byte) (keys [][]byte) {
+	union := p.Charter()
+	for version := 0; version <= union.Version() && len(rest) > 0; version++ {
+		rest = slices.DeleteFunc(rest, func(key []byte) bool {
+			isAllowed := session.MayClaim(union.At(version), union.Member(p.Self).Firm, key)
+			if isAllowed {
+				keys = append(keys, key)
+			}
+			return isAllowed
+		})
+	}
+	return keys
+}
+
+// mayName reports whether the access rules let a client make a comparison that shows nothing of a key.
+func mayName(union *charter.Charter, client charter.ID, key []byte) bool {
+	return union.May(client, charter.Read, key) || union.May(client, charter.Create, key) || union.May(client, charter.Credit, key)
+}
+
 // inTurn returns a transaction that uses the next number, unless it takes its second branch.
 func (p *payer) inTurn(txn session.Txn) session.Txn {
 	if !p.turns.areTaken {
