@@ -177,6 +177,10 @@ The change can stay, as how crowded a machine is makes a poor test. `TestFollowe
 
 **`TestAFloodFailsNoOtherFirmsPaymentsThatNeedALock`** [passed by luck](bugs/bug-flood-starves-others-locks.md). It now plays its old latency and eleven more, with the same load, seed and limits. It awaits a second reading.
 
+**Two tests of a batch's claims changed when [those got one place](bugs/bug-part-of-a-batch-pays-a-new-account-twice.md).** They await a second reading.
+The marked test of a firm with no right to any key demanded `denied` and then `short`, which rules 5 cannot give. `TestUnderRules5ABatchWithNoRightToItsPayerIsNotCalledUnpaid` demands `unknown`, and then exactly one payment.
+`TestACopyOfABatchThatHasMissedAnAmendmentDoesNotBeginItAgain` demanded a refusal. It now demands the first copy's outcome, `short`, with the same balance.
+
 ## Tests that failed by chance
 
 [The causes](tests-that-fail-by-chance.md) have a page of their own. No load, seed or promised limit has changed.

@@ -101,4 +101,5 @@ A record can also be replaced, so [a conflict with a newer value](bugs/bug-named
 |Where a rule for all keys denies that under rules 5: say `unknown` for what is short|Such a union would never hear `short` behind nginx|
 |**There: at the record that the firm could use first,** by the charter's versions|Chosen. Grants and the switch only add later places|
 
-A key beside the payer's account [now comes before the records](bugs/bug-named-batch-pays-after-a-grant.md). The last row forgot that rights can be taken away, so [copies now follow the amendments](bugs/bug-switch-moves-a-batchs-claims.md).
+A key beside the payer's account [now comes before the records](bugs/bug-named-batch-pays-after-a-grant.md). The last row forgot that rights can be taken away, so [copies then followed the amendments](bugs/bug-switch-moves-a-batchs-claims.md).
+That paid twice in its turn. So [the key beside the account is now the only place](bugs/bug-part-of-a-batch-pays-a-new-account-twice.md), and the two chosen rows are undone.

@@ -49,24 +49,26 @@ type TransferResult struct {
 
 func (g *Gateway) serveTransfers(w http.ResponseWriter, r *http.Request) *Problem {
 	transfers, problem := readTransfers(w, r)
-	isAllForbidden := false
-	if problem == nil {
-		problem = g.permit(front.Account(w), func(c *rights.Caller) (err error) {
-			isAllForbidden, err = g.judgeTransfers(c, transfers)
-			return err
-		})
-	}
 	if problem != nil {
 		return problem
 	}
+	isAllForbidden := false
+	denial := g.permit(front.Account(w), func(c *rights.Caller) (err error) {
+		isAllForbidden, err = g.judgeTransfers(c, transfers)
+		return err
+	})
 	name, problem := idempotencyKeyIn(r.Header)
-	if problem != nil {
+	if denial != nil && (name == "" || !g.mayReadAPayer(w, transfers)) {
+		return denial
+	} else if problem != nil {
 		return problem
 	} else if !front.Hold(w, len(transfers)*transferBytes) {
 		return front.ErrCrowded
 	}
 	ended := make(chan []batching.Outcome, 1)
-	g.webCall(w, r).forTransfers(name).Start(transfers, func(outcomes []batching.Outcome) { ended <- outcomes })
+	door := g.webCall(w, r).forTransfers(name)
+	door.IsBlind = denial != nil
+	door.Start(transfers, func(outcomes []batching.Outcome) { ended <- outcomes })
 	answer := TransfersAnswer{make([]TransferResult, len(transfers))}
 	for i, o := range <-ended {
 		answer.Results[i] = showTransfer(transfers[i].Record, &o)
@@ -151,6 +153,12 @@ func (g *Gateway) judgeTransfers(c *rights.Caller, transfers []client.Transfer) 
 		return true, nil
 	}
 	return true, g.judgeTransfer(c, &transfers[0])
+}
+
+// mayReadAPayer reports whether a caller whom the policy denies may use an idempotency key all the same, as in [Gateway.mayRecall]. Strangers must leave nothing in the ledger.
+func (g *Gateway) mayReadAPayer(w http.ResponseWriter, transfers []client.Transfer) bool {
+	caller := g.cfg.Policy.Of(front.Account(w).Name())
+	return slices.ContainsFunc(transfers, func(t client.Transfer) bool { return caller.Do(&client.Op{Kind: client.Get, Key: []byte(t.From)}) == nil })
 }
 
 // A failedCall is a problem, with the client's error that packages batching and lease go by.

@@ -239,6 +239,39 @@ func TestTheRepeatOfANamedBatchPaysNothingThatAnotherPolicyForbade(t *testing.T)
 	d.wantBalances(map[string]string{"a": "99"})
 }
 
+// payNamed sends a batch of one payment, whose record and idempotency key have a name. It returns the status and the outcome.
+func (p *program) payNamed(name string) string {
+	got := p.ask("POST "+gateway.TransfersPath+` {"transfers": [`+paying("pay/"+name, "a", "b", 1)+`]}`, gateway.IdempotencyHeader, name)
+	if got.code != 200 {
+		return fmt.Sprint(got.code)
+	}
+	var answer gateway.TransfersAnswer
+	must(0, json.Unmarshal([]byte(got.body), &answer))
+	return string(answer.Results[0].Outcome)
+}
+
+// repeatAcrossPolicies has one batch denied and one paid, and repeats each under the other's policy.
+func repeatAcrossPolicies(t *testing.T, denying string) {
+	u, d := openAccounts(t, "100")
+	barred := newProgram(t, u, denying)
+	payer := newProgram(t, u, `"read": ["acct/", "pay/"], "add": ["acct/"], "create": ["pay/"]`)
+	got := fmt.Sprintln(barred.payNamed("1"), payer.payNamed("1"), payer.payNamed("2"), barred.payNamed("2"))
+	if got != "403 short ok unknown\n" {
+		t.Fatalf("the answers are %s", got)
+	}
+	d.wantBalances(map[string]string{"a": "99"})
+}
+
+func TestAPolicyThatHidesTheRecordsCallsNoNamedBatchUnpaidFalsely(t *testing.T) {
+	t.Parallel()
+	repeatAcrossPolicies(t, `"read": ["acct/"]`)
+}
+
+func TestAPolicyThatHidesThePayerTooCallsNoNamedBatchUnpaidFalsely(t *testing.T) {
+	knownbug.Open(t, "policy-403-leaves-a-batch-unclaimed for a stranger", "the answers are 403 ok ok 403")
+	repeatAcrossPolicies(t, `"read": ["other/"]`)
+}
+
 func TestARecordThatWasDeletedOnPurposeServesAgainAfterARecovery(t *testing.T) {
 	t.Parallel()
 	u, g := serving(t, 2)

@@ -206,6 +206,9 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-named-batch-pays-twice.md](bug-named-batch-pays-twice.md): only a record, which can be deleted, kept a batch's repeat from paying.
 - [bug-named-batch-calls-its-own-payment-a-conflict.md](bug-named-batch-calls-its-own-payment-a-conflict.md): a batch's repeat took a replaced record for another payment's.
 - [bug-raced-copies-of-a-batch-pay-twice.md](bug-raced-copies-of-a-batch-pay-twice.md): under rules 5, copies that split a batch differently did not stop each other.
+- [bug-part-of-a-batch-pays-a-new-account-twice.md](bug-part-of-a-batch-pays-a-new-account-twice.md): claims at a batch's first record let another batch under its key pay again. They now have one place.
+- [bug-policy-403-leaves-a-batch-unclaimed.md](bug-policy-403-leaves-a-batch-unclaimed.md): a policy denied a named batch before it looked for a copy, or stopped one.
+- [bug-unmarked-lease-lasts-twice-its-ttl.md](bug-unmarked-lease-lasts-twice-its-ttl.md): a lease at the quota got a second term after its last renewal.
 - [bug-switch-moves-a-batchs-claims.md](bug-switch-moves-a-batchs-claims.md): where an amendment had shut all keys, the switch to rules 6 made a batch's repeat pay again.
 - [bug-held-copy-pays-a-conflict.md](bug-held-copy-pays-a-conflict.md): a copy that sees no delete paid what its repeat had called a conflict.
 - [bug-resent-rest-of-a-batch-is-called-unpaid.md](bug-resent-rest-of-a-batch-is-called-unpaid.md): a part of a batch under the same idempotency key was called invalid, and then paid.

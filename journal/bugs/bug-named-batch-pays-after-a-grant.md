@@ -15,8 +15,8 @@ Under rules 5 it needs the right to read, create or credit the record. Without a
 
 **Third mend.** Where rules 5 deny that key, the claims lie at one that begins with the payer's account, and so has its rights. The records are only the last resort. So no right to a record moves the claims of a firm that can pay (`TestUnderRules5TheRepeatOfABatchWithNoRightToAnyRecordPaysNothingAfterAGrant`, `TestWhereAllIsShutAnotherBatchUnderOneIdempotencyKeyPaysNothing`).
 
-**What has no fix.** Under rules 5 a firm that may name none of those keys can store nothing that a later copy would find. To look at every key that it might have named instead has no bound, and there may be none.
-The only true answer left is `unknown`, for ever, to a plain mistake of rights. `TestUnderRules5TheRepeatOfABatchWithNoRightToAnyKeyPaysNothingAfterAGrant` stays marked for that case.
+**What seemed to have no fix.** Under rules 5 a firm that may name none of those keys can store nothing that a later copy would find. To look at every key that it might have named instead has no bound, and there may be none.
+The only true answer left is `unknown`, for ever, to a plain mistake of rights. [That is now the answer](bug-part-of-a-batch-pays-a-new-account-twice.md), and the claims have one place.
 
 **Cost.** A named call claims for a payer whose payments the policy forbids, too. Under rules 6 a client can leave a memo on a shard where it has no right.
 

@@ -1,6 +1,6 @@
 # The switch to rules 6 moved a named batch's claims, and its repeat paid again
 
-> **Current.** Mended.
+> **Current.** Mended. The mend below caused a double payment, and [one fixed place](bug-part-of-a-batch-pays-a-new-account-twice.md) has replaced it. That also mends what it did not cover.
 
 An independent, model-run test found it, by the script `switch-moves-a-batchs-claims`. It needed no fault and no race.
 

@@ -90,6 +90,7 @@ func (c *countdown) restamp(id ID, revision, stamp uint64, now time.Duration) {
 	if l == nil || l.revision != revision || l.stamp == stamp {
 		return
 	}
+	l.isStamped = true // even if the quota has kept its record from being marked
 	l.stamp, l.endsAt = stamp, max(l.endsAt, c.countedAt(stamp, now)+padded(l.term))
 }
 

@@ -35,6 +35,17 @@ func TestNoLeaseIsDueBeforeItsTermOrSoonAfterAnOutage(t *testing.T) {
 	}
 }
 
+func TestAnUnmarkedLeaseIsKnownToBeStampedOnceItHasAStamp(t *testing.T) {
+	var c countdown
+	c.see(1, 5, []byte("10"))
+	if c.restamp(1, 5, 5, 0); c.leases[1].isStamped {
+		t.Error("its record's own revision counts as a renewal")
+	}
+	if c.restamp(1, 5, 6, 0); !c.leases[1].isStamped {
+		t.Error("it would get another term at the quota, though its holder could renew it")
+	}
+}
+
 func TestTheLongestTermDoesNotOverflow(t *testing.T) {
 	var c countdown
 	if c.see(1, 1, fmt.Append(nil, MaxTerm)); c.isDue(1) {

@@ -26,6 +26,8 @@ type Door struct {
 	Probe func(key []byte, done func(error))
 	// Forbids returns a denial of a transfer that the caller may not make. It may be nil.
 	Forbids func(*Transfer) error
+	// IsBlind says that the caller may neither make any transfer nor read any record. The first copy of a named call then only closes it, and is denied.
+	IsBlind bool
 
 	// Name is the call's idempotency key, if it has one. Claim is then a Transact that nobody need log, and Self the client that sends both. See copies.go.
 	Name  string

@@ -65,6 +65,10 @@ func (p *payer) claim(c claim, done func(*session.TxnResult, error)) {
 
 // lead is for the first copy.
 func (p *payer) lead() {
+	if p.IsBlind && len(p.allowed) == 0 {
+		p.finish()
+		return
+	}
 	union := p.Charter()
 	isUnreadable := func(o *Outcome) bool {
 		record := []byte(o.transfer.Record)
