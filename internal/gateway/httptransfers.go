@@ -158,7 +158,7 @@ func (g *Gateway) judgeTransfers(c *rights.Caller, transfers []client.Transfer) 
 // mayReadAPayer reports whether a caller whom the policy denies may use an idempotency key all the same, as in [Gateway.mayRecall]. Strangers must leave nothing in the ledger.
 func (g *Gateway) mayReadAPayer(w http.ResponseWriter, transfers []client.Transfer) bool {
 	caller := g.cfg.Policy.Of(front.Account(w).Name())
-	return slices.ContainsFunc(transfers, func(t client.Transfer) bool { return caller.Do(&client.Op{Kind: client.Get, Key: []byte(t.From)}) == nil })
+	return slices.ContainsFunc(transfers, func(t client.Transfer) bool { return judgeRecord(caller, []byte(t.From)) == nil })
 }
 
 // A failedCall is a problem, with the client's error that packages batching and lease go by.
