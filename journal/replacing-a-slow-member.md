@@ -60,4 +60,4 @@ With all four, none of them had a valid run.
 Mends 1 to 3 passed every scenario of the simulator. But with them, or with all four, `ledgerwatch-lab sim --seed 285` takes another course, and its shards do not serve after the storm. Two planted bugs meet that seed too.
 
 That union has four firms. One councillor is left dead. Another was restarted at 17.6 s, while its clock and a colleague's were hours wrong, and never says again that it keeps the union's time. So no server has the time, and writes wait.
-The patch touches nothing of that, so **this looks like a bug of the union's time that the patch only uncovers.** Its cause is not known. Find that first, and then run all seeds and scenarios with the patch: neither run ended for mend 4.
+The patch touches nothing of that, and only uncovers **[an open bug of the union's time](bugs/bug-one-councillor-jumps-alone.md).** Mend that first, and then run all seeds and scenarios with the patch: neither run ended for mend 4.

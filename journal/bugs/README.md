@@ -660,6 +660,7 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-waiting-adds-take-room.md](bug-waiting-adds-take-room.md): open; they take up to six times the disk.
 - [bug-stopped-shards-fail-other-payments.md](bug-stopped-shards-fail-other-payments.md): open; the failover on full cores is the suspect.
 - [bug-slow-rounds-refuse-transactions.md](bug-slow-rounds-refuse-transactions.md): open; slow syncs refuse every transaction across shards.
+- [bug-one-councillor-jumps-alone.md](bug-one-councillor-jumps-alone.md): open; the clocks are set right before the others have jumped.
 - [bug-fast-timer-behind-a-cut.md](bug-fast-timer-behind-a-cut.md): open; it waits until the others have caught up.
 - [bug-four-firms-stop-after-a-lease.md](bug-four-firms-stop-after-a-lease.md): open; peers pass on the time, but no lease.
 - [bug-slow-to-let-go-without-councillors.md](bug-slow-to-let-go-without-councillors.md): open; it takes 3.5 s to notice.
