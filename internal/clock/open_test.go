@@ -28,30 +28,44 @@ func TestACouncillorWhoseTimerRanFastWhileCutOffSoonCountsAgain(t *testing.T) {
 	u.mustBeAhead(0)
 }
 
-// No timer is wrong. A councillor that has just restarted is bound by no promise, so it follows the wall clocks at once.
-// They are set right before the others' promises have run out. If all restart then, the others cannot even remember them.
 func TestOneCouncillorMayBeAbsentAfterMostClocksWereBrieflyAhead(t *testing.T) {
-	for name, allRestart := range map[string]bool{"one restarts": false, "then all restart": true} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Open(t, "one-councillor-jumps-alone", "has had no latest for 1m0s")
-			u := newUnion(t, 1, 4)
-			u.play(5 * time.Second)
-			u.keepers[0].start()
-			u.play(1500 * ms)
-			for _, k := range u.keepers[:3] {
-				k.skew = time.Hour
-			}
-			u.play(time.Second)
-			for _, k := range u.keepers {
-				if k.skew = 0; allRestart {
-					k.start()
-				}
-			}
-			u.play(10 * time.Second)
-			u.awaitTime(0)
-			u.keepers[3].kill()
-			u.play(5 * time.Second)
-			u.awaitTime(time.Minute)
-		})
+	knownbug.Open(t, "one-councillor-jumps-alone", "has had no latest for 1m0s")
+	u := brieflyAhead(t)
+	u.mustBearAnAbsence()
+}
+
+// After a restart the others cannot even remember the wrong clocks.
+func TestOneCouncillorMayBeAbsentAfterAllRestartedAmidWrongClocks(t *testing.T) {
+	knownbug.Open(t, "one-councillor-jumps-alone", "has had no latest for 1m0s")
+	u := brieflyAhead(t)
+	for _, k := range u.keepers {
+		k.start()
 	}
+	u.mustBearAnAbsence()
+}
+
+// brieflyAhead returns four councillors, three of whose wall clocks have just been an hour ahead for a second.
+// The first had restarted and was bound by no promise, so it followed them at once. The others' promises have yet to run out.
+func brieflyAhead(t *testing.T) *union {
+	u := newUnion(t, 1, 4)
+	u.play(5 * time.Second)
+	u.keepers[0].start()
+	u.play(1500 * ms)
+	for _, k := range u.keepers[:3] {
+		k.skew = time.Hour
+	}
+	u.play(time.Second)
+	for _, k := range u.keepers {
+		k.skew = 0
+	}
+	return u
+}
+
+func (u *union) mustBearAnAbsence() {
+	u.t.Helper()
+	u.play(10 * time.Second)
+	u.awaitTime(0)
+	u.keepers[3].kill()
+	u.play(5 * time.Second)
+	u.awaitTime(time.Minute)
 }

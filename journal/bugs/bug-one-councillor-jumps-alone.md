@@ -28,10 +28,10 @@ The threat model's [limits](../../docs/threat-model.md#every-limit) name the sta
 
 | Option | Verdict |
 |---|---|
-| Remember the highest time that a quorum of clocks has shown: `k.Raise(byWalls)` in `steer` | Tried. It mends the test's first case, but not the second, which is seed 285's: a restart forgets it. It would also make the briefest error of the clocks permanent, and one councillor may be the only one to see that |
+| Remember the highest time that a quorum of clocks has shown: `k.Raise(byWalls)` in `steer` | Tried. It mends the first test below, but not the second, which is seed 285's: a restart forgets it. It would also make the briefest error of the clocks permanent, and one councillor may be the only one to see that |
 | Follow one councillor when only a bare quorum is heard | A rogue could then name any future |
 | Let the one that is ahead go back | It has promised, and readers keep its promise. It would become a faulty councillor |
 | Follow clocks only after they have been ahead for some seconds | That moves the moment at which setting them right does harm, and does not remove it |
 | Jump in two steps: each syncs the time that it is willing to jump to, and says so. One jumps once a quorum is willing, and a willing one follows a single colleague | The likeliest mend. It changes the record on disk and the reply, and needs the model first. Not tried |
 
-**Test.** `TestOneCouncillorMayBeAbsentAfterMostClocksWereBrieflyAhead` is marked. Both of its cases pass if no clock is wrong, if only two are, if the three stay ahead for 4 s, or if the absent councillor is the one that jumped.
+**Tests.** `TestOneCouncillorMayBeAbsentAfterMostClocksWereBrieflyAhead` and `TestOneCouncillorMayBeAbsentAfterAllRestartedAmidWrongClocks` are marked. Both pass if no clock is wrong, if only two are, if the three stay ahead for 4 s, or if the absent councillor is the one that jumped.
