@@ -108,9 +108,11 @@ func TestAKeyThatHasGainedOrLostALeaseIsNotTheSame(t *testing.T) {
 	sh.ok("export --format jsonl --out lines --prefix gained/")
 	sh.write("earlier", bytes.ReplaceAll(sh.read("lines"), []byte(`"leased":true,`), nil))
 	sh.want(0, "revert --prefix gained/ --export earlier --apply", "Set 0 keys back, and left 0 alone")
-	sh.write("by-hand", []byte(`{"key": "gained/k", "value": "v"}`))
-	if exit, said, _ := sh.try("revert --prefix gained/ --export by-hand --apply"); exit != exitConflict || !strings.Contains(said, "with a lease") {
-		t.Errorf("the revert to a hand-written line ends with %d, and says %s", exit, said)
+	for _, value := range []string{"v", "another"} {
+		sh.write("by-hand", []byte(`{"key": "gained/k", "value": "`+value+`"}`))
+		if exit, said, _ := sh.try("revert --prefix gained/ --export by-hand --apply"); exit != exitConflict || !strings.Contains(said, "with a lease") {
+			t.Errorf("the revert to a hand-written %q ends with %d, and says %s", value, exit, said)
+		}
 	}
 	for _, keys := range []int{1, 0} {
 		sh.want(0, fmt.Sprintf("revert --prefix gained/ --revision %d --apply", then), fmt.Sprintf("Set %d keys back", keys))

@@ -213,8 +213,7 @@ func (p *planner) want(key, value []byte, isLeased bool, revision uint64) {
 	now, exists := p.unmatched[string(key)]
 	delete(p.unmatched, string(key))
 	p.isWanted[string(key)] = true
-	differsByLease := exists && now.holds(value, !isLeased)
-	if exists && now.holds(value, isLeased) || differsByLease && now.Revision == revision {
+	if exists && (now.holds(value, isLeased) || now.holds(value, !isLeased) && now.Revision == revision) {
 		p.Same++
 		return
 	}
@@ -222,8 +221,8 @@ func (p *planner) want(key, value []byte, isLeased bool, revision uint64) {
 	c := Change{Record: now.Record, Op: "put", To: gateway.SpellValue(value)}
 	if isLeased {
 		c.LeftAlone = "it had a lease, and would come back without one"
-	} else if differsByLease && p.mayOmitLeases {
-		c.LeftAlone = "it has that value with a lease, and the file may not say whether it had one"
+	} else if now.Leased && p.mayOmitLeases {
+		c.LeftAlone = "it is held with a lease, and the file may not say whether it had one"
 	}
 	p.add(c)
 }

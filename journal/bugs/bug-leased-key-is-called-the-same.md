@@ -10,7 +10,7 @@
 
 **Fix.** Both now also ask about the lease. A key that has lost its lease is left alone by `revert`, and named.
 
-**A mistake in the mend.** Earlier and hand-written JSON lines say nothing of leases, so `revert` took the lease off a lock that was still held. A second tester found that. A key at the line's own revision is now right, and any other that differs only by a lease is left alone and named.
+**A mistake in the mend.** Earlier and hand-written JSON lines say nothing of leases, so `revert` took the lease off a lock that was still held. A second tester found that. A key at the line's own revision is now right, and any other that has a lease is left alone and named. A third tester found that this at first covered only keys with the same value.
 
 **Undone.** `import` got the same comparison at first. A second tester found that a union's own export then conflicted with its unchanged leased keys. An import writes no such key in either case, so it goes by the value alone again.
 

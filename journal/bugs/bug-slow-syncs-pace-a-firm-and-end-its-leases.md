@@ -35,6 +35,9 @@ With 400 ms no lease ended, but 72% of the puts were refused. So they were in th
 
 **Cost.** A flood that itself makes syncs slow is held back only for the delay beyond two of them. A flood that the least limit does not help is left alone for longer.
 
+**A second tester** showed a limit that was never lifted on slow links, beside a waiting firm that sent bursts (the script `pacer-never-lifts-beside-a-bursty-firm`). Each burst raised the least limit, and its fall then reset the count.
+The count now goes on once it has begun (`TestALimitThatDoesNotHelpIsLiftedThoughTheWaitingFirmSendsBursts`). One review with prompt entries still resets it, so with slow disks at half of the servers a limit can last as long as they do.
+
 **Left.** The pacer knows nothing of a follower's disk or of the network, so `TestNobodyIsHeldBackAfterAStallOfTheDisks` stays marked. A firm whose renewals alone exceed its limit still has them wait.
 
 **Tests.** `TestSlowSyncsHoldNoFirmBack` plays the script's puts on simulated servers. Without the mend 707 of 6,250 fail.

@@ -3,6 +3,9 @@ package pacing_test
 import (
 	"testing"
 	"time"
+
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
 )
 
 func TestNobodyIsHeldBackForTheServersOwnSlowSyncs(t *testing.T) {
@@ -37,6 +40,22 @@ func TestALimitThatDoesNotHelpIsLiftedAndTriedEverMoreRarely(t *testing.T) {
 		taken += s.run(t, 100*time.Millisecond, time.Second, always(400*time.Millisecond))
 	}
 	if share := taken / (2 * rounds); share < 0.8 {
+		t.Errorf("%.2f is taken", share)
+	}
+}
+
+// Each burst of the waiting firm raises the least limit, which then falls away from under the limit.
+func TestALimitThatDoesNotHelpIsLiftedThoughTheWaitingFirmSendsBursts(t *testing.T) {
+	s, taken := newServer(), 0.0
+	s.offered, s.hasBursts = 6, true
+	const bursts = 40
+	for range bursts {
+		for range 40 {
+			s.Take(light, transport.Peer{}, &frame.Call{Left: time.Second}, s.now)
+		}
+		taken += s.run(t, 1300*time.Millisecond, time.Second, always(400*time.Millisecond))
+	}
+	if share := taken / bursts; share < 0.9 {
 		t.Errorf("%.2f is taken", share)
 	}
 }

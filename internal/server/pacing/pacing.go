@@ -314,9 +314,10 @@ func (p *Pacer) review(now time.Duration) {
 	isStarving := slices.ContainsFunc(p.firms, func(f *firm) bool { return now < f.starvesUntil && lightPart*f.rate < heaviest })
 	isHarmed := waiter >= 0 && (2*p.late > p.entries || isStarving && 2*p.slow > p.entries)
 	isFlooded := heaviest > least && slices.ContainsFunc(p.firms, p.floods)
-	if p.limit == 0 || p.limit*fall > least || p.lateReviews == 0 {
+	hasBeenLeast := p.inVain > 0 || p.limit*fall <= least // the least moves with the waiting firm's rate
+	if p.limit == 0 || p.lateReviews == 0 {
 		p.inVain = 0
-	} else if p.entries > 0 {
+	} else if p.entries > 0 && hasBeenLeast {
 		p.inVain++
 	}
 	if p.limit == 0 && p.lateReviews == 0 {

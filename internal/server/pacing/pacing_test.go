@@ -28,6 +28,7 @@ type server struct {
 	posing    int // of those, which are copies of renewal
 	renewal   reference.Request
 	isStalled bool // no entry ends
+	hasBursts bool // of the light firm, behind which its step may wait
 	syncTime  time.Duration
 }
 
@@ -47,7 +48,7 @@ func (s *server) run(t *testing.T, length, seniority time.Duration, entryTime fu
 			}
 		}
 		txn := &reference.Txn{Birth: reference.Time(s.now), Seniority: seniority}
-		if s.now%(10*step) == 0 && s.Take(light, transport.Peer{}, &frame.Call{Request: reference.Request{Step: &reference.Step{Txn: txn, Prepare: true}}}, s.now) != pacing.Pass {
+		if s.now%(10*step) == 0 && s.Take(light, transport.Peer{}, &frame.Call{Request: reference.Request{Step: &reference.Step{Txn: txn, Prepare: true}}}, s.now) != pacing.Pass && !s.hasBursts {
 			t.Fatal("the light firm is held back")
 		}
 		if s.Take(heavy, transport.Peer{}, &frame.Call{Request: reference.Request{Step: &reference.Step{Txn: txn}}}, s.now) != pacing.Pass {

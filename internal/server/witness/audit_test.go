@@ -144,8 +144,9 @@ func TestATraceCrossesCheckpointsAndListsRefusedWrites(t *testing.T) {
 	}
 	first := must(s.client.Put(ctx, key, []byte("1")))
 	for range 30 { // each twelve end a segment
-		must(s.client.Put(ctx, []byte("filler"), make([]byte, reference.MaxValue)))
+		must(s.client.Put(labtest.Context(t), []byte("filler"), make([]byte, reference.MaxValue)))
 	}
+	ctx = labtest.Context(t)
 	must(s.client.Do(ctx, client.Op{Kind: client.Delete, Key: key}))
 	last := must(s.client.Do(ctx, client.Op{Kind: client.Delete, Key: key}))
 	trace := must(s.client.Trace(ctx, key, client.TraceOptions{}))
