@@ -205,3 +205,5 @@ It and `TestAnAuditThatIsCutShortIsNotClean` now ask whichever home server leads
 - The two tests of receipts pass on one snapshot among many votes. `TestARunningUnion` bears further moved seats. Two tests of audits give honest servers 5 s, where they gave 1.
 
 Three tests of batches expect `unknown` where they expected `invalid`, as the product changed. They also check that nothing is paid.
+
+**Eight of the slowest simulated scenes** now run only with `LEDGERWATCH_THOROUGH=1`, as CI runs them. They are unchanged. On two slow cores their package was near the ten minutes that Go allows.

@@ -12,6 +12,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage/store"
@@ -375,6 +376,7 @@ func TestACommitThatIsHoursLateHidesNoChanges(t *testing.T) {
 
 // C2044
 func TestWhatCameDuringAFillIsStoredInBoundedBatches(t *testing.T) {
+	labtest.Thorough(t)
 	t.Parallel()
 	const mib, written, bound = 1 << 20, 72, 40
 	s := newScene(t, 0, sim.Setting{Retention: time.Minute, Absence: second})

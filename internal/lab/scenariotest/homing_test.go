@@ -6,12 +6,14 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 )
 
 // After a planned stop no mark stands, so all shards move as soon as the server has caught up. No write may wait long for that.
 func TestShardsGoHomeTogetherAndHoldUpNoWriteForLong(t *testing.T) {
+	labtest.Thorough(t)
 	const shards = 140
 	play(t, sim.Setting{Shards: shards}, func(s *scene) {
 		away := func() (n int) {
@@ -76,6 +78,7 @@ func TestStallsWhileCatchingUpDoNotKeepAServerOut(t *testing.T) {
 
 // Its vouches would lag, and it would lose those seats again for longer.
 func TestAServerTakesNoSeatWhileItIsBusyCatchingUp(t *testing.T) {
+	labtest.Thorough(t)
 	play(t, sim.Setting{Shards: 14}, func(s *scene) {
 		s.await("it leads two shards", 10*second, func() bool { return len(s.Node(a).Status().Serving) == 2 })
 		s.Kill(a)

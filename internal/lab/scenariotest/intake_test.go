@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
@@ -15,6 +16,7 @@ import (
 
 // H3102.
 func TestUnderAQuotaFutilePutsDoNotFillTheLedger(t *testing.T) {
+	labtest.Thorough(t)
 	play(t, sim.Setting{}, func(s *scene) {
 		s.amend(charter.Change{Kind: charter.SetTerm, Name: "quota-mib", Term: "1"})
 		s.Wait(2 * second)
@@ -55,6 +57,7 @@ func TestAClientThatMayWriteNothingDoesNotFillTheLedger(t *testing.T) {
 }
 
 func TestAClientThatMayWriteNothingSendsAllThatAnotherConsentsTo(t *testing.T) {
+	labtest.Thorough(t)
 	play(t, sim.Setting{}, func(s *scene) {
 		s.amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Read: []string{charter.Everyone}, Write: []string{s.Charter().Called(bob)}}}})
 		s.Wait(2 * second)

@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 	"quayside.example/ledgerwatch/internal/transport"
 )
@@ -120,6 +121,7 @@ func TestAServerGetsItsSeatBackThroughLongQueues(t *testing.T) {
 
 // H1287. It fetched the ledger from one kept receipt to the next, in two round trips each.
 func TestAServerIsSoonBackFromALongAbsenceThroughQueues(t *testing.T) {
+	labtest.Thorough(t)
 	play(t, sim.Setting{}, func(s *scene) {
 		s.Kill(a)
 		s.await("it is replaced", 5*second, func() bool { return !s.isSeated(a) })

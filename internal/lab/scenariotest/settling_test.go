@@ -10,11 +10,13 @@ import (
 	"quayside.example/ledgerwatch/epoch"
 	"quayside.example/ledgerwatch/internal/closing"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/sim"
 )
 
 // H2110. Sixteen shards caught up in each round trip, however little they had missed, and went home in a trickle.
 func TestManyQuietShardsGoHomeSoonThroughLongQueues(t *testing.T) {
+	labtest.Thorough(t)
 	const shards = 500
 	play(t, sim.Setting{Shards: shards}, func(s *scene) {
 		leads := func() int { return len(s.Node(a).Status().Serving) }

@@ -220,6 +220,7 @@ func writePairs(t *testing.T, wide reference.Op) {
 
 // H3342.
 func TestWideReadersHaveNoVeryDistantPaymentRefused(t *testing.T) {
+	labtest.Thorough(t)
 	play(t, sim.Setting{Shards: 12}, func(s *scene) { s.payAmongWideReaders(140 * time.Millisecond) }, 2, 3)
 }
 
