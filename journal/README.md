@@ -186,6 +186,7 @@ Read [the concepts](../docs/concepts.md), and then these entries in order. They 
 - [where-the-time-goes.md](where-the-time-goes.md): the full shape beside a bare probe, phase by phase, and what stands in the way.
 - [the-full-shape-with-dated-gets.md](the-full-shape-with-dated-gets.md): the same table once every get takes the ordered path, and the rounds that suit a network.
 - [speed-with-dated-gets.md](speed-with-dated-gets.md): every run behind the manual's figures for one machine, beside ead48d02, and what stands in the way.
+- [failures-with-dated-gets.md](failures-with-dated-gets.md): every run of failures and overload on one machine, beside ead48d02.
 - [beyond-memory-and-exports.md](beyond-memory-and-exports.md): the single runs with data larger than memory, and exports beside 63a61d31.
 - [the-peaks-device.md](the-peaks-device.md): where a typical and a slow write spend their time, a slow sync that made the next slower, and short rounds for light loads. *Partly superseded.*
 - [what-storage-costs.md](what-storage-costs.md): what is written for a dated get, a stall that is the host's, and caches that lost what had been read ahead.

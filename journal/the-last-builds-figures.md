@@ -1,6 +1,6 @@
 # The last build's figures: every run behind the page on performance
 
-> **Partly superseded** by [speed-with-dated-gets.md](speed-with-dated-gets.md): only the figures of failures and overload still stand.
+> **Partly superseded** by [speed-with-dated-gets.md](speed-with-dated-gets.md): [the failures](failures-with-dated-gets.md) were measured again too.
 
 [The page](../docs/performance.md) had figures of several builds, so it was measured again. It has the commands. Each section below had a fresh 32-core AMD EPYC virtual machine, with no run to warm it up.
 Runs are listed in their order, none was left out, and no answer was wrong. *Withheld* is the core-seconds for which the machine waited for its host. A failed call counts as the time-out.
