@@ -207,3 +207,9 @@ It and `TestAnAuditThatIsCutShortIsNotClean` now ask whichever home server leads
 Three tests of batches expect `unknown` where they expected `invalid`, as the product changed. They also check that nothing is paid.
 
 **Eight of the slowest simulated scenes** now run only with `LEDGERWATCH_THOROUGH=1`, as CI runs them. They are unchanged. On two slow cores their package was near the ten minutes that Go allows.
+Those eight no longer run under the race detector. They have one goroutine.
+
+**A further reader checked the last changes.** The tests of batches and of `revert` are stricter, but for the one of a firm with no right to its payer. That replaces the marked `…NoRightToAnyKey…`, and demands `unknown` and one payment, as the manual now says.
+`TestATraceCrossesCheckpointsAndListsRefusedWrites` ran out of time with half of each core withheld, and now has two minutes for each put, not for all.
+
+**The check of histories** lets [a backdated get](bugs/bug-backdated-get-passes-for-the-clock.md) lie below an earlier answer.

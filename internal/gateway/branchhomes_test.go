@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/reference"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -49,7 +51,7 @@ func tryOfEad48d02(branch client.Branch, name string) client.Txn {
 	return try
 }
 
-func TestEachBranchOfAnIssueIsStoredWhereTheLastReleaseStoresIt(t *testing.T) {
+func TestEachBranchOfAnIssueIsFoundWhereTheLastReleaseStoresIt(t *testing.T) {
 	underEachRules(t, func(t *testing.T, rules func(*charter.Draft)) {
 		u, d := withDollars(t, rules)
 		old := u.Client("c5")
@@ -59,9 +61,6 @@ func TestEachBranchOfAnIssueIsStoredWhereTheLastReleaseStoresIt(t *testing.T) {
 			revisions := map[string]uint64{
 				newFirst: d.txn(branch.String(), issuesOrMoves, gateway.IdempotencyHeader, newFirst).Revision,
 				oldFirst: must(old.Txn(labtest.Context(t), tryOfEad48d02(branch, oldFirst))).Revision,
-			}
-			if again := must(old.Txn(labtest.Context(t), tryOfEad48d02(branch, newFirst))); !again.Repeated {
-				t.Errorf("the last release takes %v again", branch)
 			}
 			for _, value := range z {
 				d.want(200, "PUT", "/v1/kv/z", value)
@@ -77,14 +76,25 @@ func TestEachBranchOfAnIssueIsStoredWhereTheLastReleaseStoresIt(t *testing.T) {
 	})
 }
 
-// A gateway of ead48d02 looks only with the sum of issues, and where the branch that it chooses now would be stored.
-func TestTheLastReleaseFindsAnIssueWhoseComparedValueHasChanged(t *testing.T) {
+// A gateway of ead48d02 looks only with the sum of issues, and where it would itself store the branch that it chooses.
+func TestTheLastReleaseFindsThisOnesIssue(t *testing.T) {
 	knownbug.Open(t, "ead48d02's gateway repeats an issue", "finds no earlier copy")
 	u, d := withDollars(t, underFifthRules)
 	d.want(200, "PUT", "/v1/kv/z", "1")
 	d.txn("then", issuesOrMoves, gateway.IdempotencyHeader, "one")
-	d.want(200, "PUT", "/v1/kv/z", "0")
-	if again, err := u.Client("c5").Txn(labtest.Context(t), tryOfEad48d02(client.Else, "one")); err == nil && !again.Repeated {
-		t.Error("the last release finds no earlier copy, and takes the other branch as well")
+	if again, err := u.Client("c5").Txn(labtest.Context(t), tryOfEad48d02(client.Then, "one")); err == nil && !again.Repeated {
+		t.Error("the last release finds no earlier copy, and issues again")
+	}
+}
+
+// Two copies that race to different branches meet only if those have one home. Each branch here names a key that the other does not.
+func TestBothBranchesOfAnIssueAreStoredInOnePlace(t *testing.T) {
+	u, d := withDollars(t, underFifthRules)
+	for _, z := range []string{"1", "0"} {
+		d.want(200, "PUT", "/v1/kv/z", z)
+		d.want(200, "POST", gateway.TxnPath, issuesOrMoves, gateway.IdempotencyHeader, z)
+		if _, err := u.Client("c5").Txn(labtest.Context(t), session.Claim([]byte("usd/a"), z, []byte("other"))); !errors.Is(err, client.ErrReused) {
+			t.Errorf("with z at %s, a claim at the request's home gives %v", z, err)
+		}
 	}
 }

@@ -26,32 +26,7 @@ func (c *call) finally(r *http.Request, write *client.Txn, problem *Problem) *Pr
 	if !isReused && !isDenied || !failsOver(r) || write.IdempotencyKey == "" || !write.Writes() {
 		return problem
 	}
-	homes := write.BranchHomes()
-	if homes == nil {
-		home, _ := write.Homes(c.charter(), c.self.ID)
-		homes = [][]byte{home}
-	}
-	slices.Reverse(homes) // a repeat looks from the first on, and must meet another copy's record before any claim
-	claimed := problem    // what a home gives once the denial is final there
-	if isReused {
-		claimed = errDeniedBefore
-	}
-	for i, home := range homes {
-		switch found := c.finallyAt(home, write, problem); {
-		case found == claimed:
-		case isReused && i > 0:
-			return errOtherCopy
-		default:
-			return found
-		}
-	}
-	return claimed
-}
-
-// finallyAt makes a denial final at one of a write's homes, or looks there for an earlier one if the problem is a reused idempotency key.
-func (c *call) finallyAt(home []byte, write *client.Txn, problem *Problem) *Problem {
-	isReused := problem.Reason == errReused.Reason
-	for _, claim := range claimsOfDenial(home, write) {
+	for _, claim := range c.claimsOfDenial(write) {
 		if isReused {
 			claim = session.Tentative(claim) // it only looks
 		}
@@ -70,9 +45,10 @@ func (c *call) finallyAt(home []byte, write *client.Txn, problem *Problem) *Prob
 	return problem
 }
 
-// claimsOfDenial returns transactions that only store a write's idempotency key at one of its homes, in the order to try.
+// claimsOfDenial returns transactions that only store a write's idempotency key where the write would, in the order to try.
 // A comparison would hold up an account's payments. So if it may, the claim names an account by an add that never happens, and compares the next key.
-func claimsOfDenial(home []byte, write *client.Txn) []client.Txn {
+func (c *call) claimsOfDenial(write *client.Txn) []client.Txn {
+	home, _ := write.Homes(c.charter(), c.self.ID)
 	claim := func(key []byte) client.Txn { return session.Claim(key, write.IdempotencyKey, []byte("denied")) }
 	addsToHome := func(a client.Action) bool { return a.Kind == client.Add && bytes.Equal(a.Key, home) }
 	if !slices.ContainsFunc(slices.Concat(write.Then, write.Else), addsToHome) {

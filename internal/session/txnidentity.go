@@ -31,8 +31,8 @@ func (t *Txn) Homes(c *charter.Charter, sender charter.ID) (home, other []byte) 
 	return home, other
 }
 
-// BranchHomes returns each key, in order, with which the idempotency key of a transaction that compares values may be stored. It is nil if there is only one.
-// Each branch is a try of its own there, and one that issues passes over the sums of issues. Gateways of ead48d02 look for it nowhere else.
+// BranchHomes returns each key, in order, with which a gateway of ead48d02 may have stored the idempotency key of a transaction that compares values. It is nil if there is only one.
+// Each branch is a try of its own there, and one that issues passes over the sums of issues.
 func (t *Txn) BranchHomes() [][]byte {
 	lowest := slices.MinFunc(slices.Collect(t.Keys), bytes.Compare)
 	if !isSumOfIssues(lowest) || !slices.ContainsFunc(t.If, func(c Compare) bool { return c.Target == FieldValue }) {
@@ -48,15 +48,6 @@ func (t *Txn) BranchHomes() [][]byte {
 		return nil
 	}
 	return slices.CompactFunc(homes, bytes.Equal)
-}
-
-// HomeOfBranch returns which of the [Txn.BranchHomes] a sender uses for a branch.
-func (t *Txn) HomeOfBranch(c *charter.Charter, sender charter.ID, branch Branch) []byte {
-	try := t.tryAt(branch)
-	if try.findIssuesOf(c, sender); len(try.issues) == 0 {
-		return slices.MinFunc(slices.Collect(t.Keys), bytes.Compare)
-	}
-	return try.lowestBesideSums()
 }
 
 func (t *Txn) lowestBesideSums() []byte {

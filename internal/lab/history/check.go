@@ -58,7 +58,7 @@ func (h History) Check(dir string, patience time.Duration) error {
 
 // checkClock demands that the clock of one key's shard never goes back from an answer to a later call, and that a new revision is above it.
 // The model cannot: a write that changes nothing, and is sent twice, gives a later time than that at which it took effect.
-// A direct get gives no clock, but a revision at which it was true. Later calls are held to that too.
+// A direct or backdated get gives no clock, but a revision at which it was true. Later calls are held to that too.
 func checkClock(operations []*Operation) error {
 	calls := slices.DeleteFunc(slices.Clone(operations), func(o *Operation) bool { return o.Outcome != Answered })
 	answers := slices.Clone(calls)
@@ -69,7 +69,7 @@ func checkClock(operations []*Operation) error {
 		for ; len(answers) > 0 && answers[0].Return < o.Call; answers = answers[1:] {
 			clock = max(clock, answers[0].Index)
 		}
-		if o.Index < clock && !o.Direct || o.Index == clock && o.changed() {
+		if o.Index < clock && !o.Direct && !o.Backdated || o.Index == clock && o.changed() {
 			return fmt.Errorf("%w (the call at %v gives the time %d, after an answer with %d)", ErrNotLinearizable, o.Call, o.Index, clock)
 		}
 	}

@@ -40,6 +40,7 @@ type Operation struct {
 	Conflict, Found bool   `json:",omitzero"`
 	Revision, Index uint64 `json:",omitzero"`
 	Direct          bool   `json:",omitzero"`
+	Backdated       bool   `json:",omitzero"`
 }
 
 // changed reports whether the operation was answered that it had made a revision, which is then its Index. Any other
@@ -113,7 +114,7 @@ func (r *Recorder) Begin(clientNumber int, op client.Op) (end func(*client.Resul
 			return
 		}
 		o.Outcome, o.Conflict, o.Found, o.Revision, o.Index = Answered, result.Conflict, result.Found, result.Revision, result.Index
-		o.Direct = result.Direct
+		o.Direct, o.Backdated = result.Direct, result.Backdated
 		if o.Kind == client.Get {
 			o.Value = string(result.Value)
 		}

@@ -6,9 +6,8 @@ import (
 	"quayside.example/ledgerwatch/internal/session"
 )
 
-// If a transaction's lowest key is a sum of issues, each branch may leave its memo with another key: see [session.Txn.BranchHomes].
-// So a judge looks at all of them before it reads, and again before it takes a branch. That is enough. Of two copies that choose different branches,
-// one has read the older values, and can take its branch only before those change. So the other's second look meets its memo.
+// If a transaction's lowest key is a sum of issues, a gateway of ead48d02 may have left each branch's memo with another key: see [session.Txn.BranchHomes].
+// So a judge looks at all of those first. Its own tries have one home for both branches, or two copies that race could take one each.
 
 // findHome gives the first of some homes that has the idempotency key, or nil. From rules 6 on a later one may have it too, as a key that was written.
 func (j *judge) findHome(homes [][]byte, next func(found []byte)) {
@@ -31,23 +30,6 @@ func (j *judge) findHome(homes [][]byte, next func(found []byte)) {
 		default:
 			j.findHome(homes[1:], next)
 		}
-	})
-}
-
-// goHome has the next try leave its memo at a branch's home, unless an earlier copy has left one.
-func (j *judge) goHome(branch session.Branch, next func()) {
-	homes := j.txn.BranchHomes()
-	if homes == nil || !j.hasOneMemo {
-		next()
-		return
-	}
-	j.findHome(homes, func(found []byte) {
-		if found != nil {
-			j.beginWithOneMemo()
-			return
-		}
-		j.moveTo(j.txn.HomeOfBranch(j.Charter(), j.Self, branch))
-		next()
 	})
 }
 

@@ -237,7 +237,7 @@ func (j *judge) choose(r *session.TxnResult) {
 		}
 	}
 	if j.txn.IdempotencyKey == "" || j.hasOneMemo {
-		j.goHome(branch, func() { j.follow(branch, r, unchanged) })
+		j.follow(branch, r, unchanged)
 		return
 	}
 	j.noteRead(r.Revision)

@@ -14,16 +14,27 @@ import (
 type ending = func(*session.TxnResult, error)
 
 // startAtHome fixes the key with which the idempotency key is stored, once for all tries. If the request has two homes, an earlier copy's counts.
-// If its branches have homes of their own, the judge chooses among those: see homes.go.
+// So does one that the last release has chosen for a branch: see homes.go.
 func (c Client) startAtHome(txn session.Txn, deadline time.Time, done ending) {
 	if txn.IdempotencyKey == "" {
 		c.startChecked(txn, deadline, done)
 		return
 	}
-	if homes := txn.BranchHomes(); homes != nil {
-		newJudge(c, txn, deadline, done).findHome(homes, func(found []byte) { c.startChecked(session.FiledAt(found, txn), deadline, done) })
+	homes := txn.BranchHomes()
+	if homes == nil {
+		c.startAtOwnHome(txn, deadline, done)
 		return
 	}
+	newJudge(c, txn, deadline, done).findHome(homes, func(found []byte) {
+		if found == nil {
+			c.startAtOwnHome(txn, deadline, done)
+		} else {
+			c.startChecked(session.FiledAt(found, txn), deadline, done)
+		}
+	})
+}
+
+func (c Client) startAtOwnHome(txn session.Txn, deadline time.Time, done ending) {
 	home, other := txn.Homes(c.Charter(), c.Self)
 	if other == nil {
 		c.startChecked(txn, deadline, done)
