@@ -1,6 +1,6 @@
 # Two releases stored one issue's idempotency key in different places
 
-> **Current.** Fixed where the repeat goes to a new gateway. Open where it goes to an old one.
+> **Current.** Open while a firm has gateways of both releases. Fixed for a repeat at a new gateway that comes after the first copy has ended.
 
 A model-run tester saw three wrong answers in a half-upgraded union. The cause was our mend of [an issue that took both branches](bug-repeated-issue-takes-both-branches.md).
 
@@ -24,6 +24,11 @@ A further tester showed that absence comes true again: a key was absent, was put
 Rules 5 have no comparison for "absent since". With one home that script shows 0 of 1,086. A bug that ends with the upgrade is the lesser one.
 
 **What stays.** An *old* gateway that gets the repeat looks only with the sum, and at the branch that it now chooses. Between two old gateways no new code takes part but the shards, whose results under rules 5 must not change. The changelog has an upgrade step.
+
+A last tester showed that the new gateway's look reserves nothing. If the first copy is still under way at an old gateway, both pay: 98 of 120 with a pause of up to 60 ms (the script `old-first-copy-races-a-new-repeat`). The mend that was undone did not have this. No marked test shows that case.
+It also showed that behind nginx the repeat of a denied issue gets 422, and not 403, once the firm has become an issuer (`denied-issue-turns-into-422`). Nothing applies then. That is open too, with no marked test.
+
+**Left to try.** A home for each branch under rules 5 only, with a refusal where a compared key is absent. Copies that straddle the switch need an answer first.
 
 | Also weighed | Why not |
 |---|---|
