@@ -1,10 +1,46 @@
 # A verdict on each promise
 
-> **Current.** The last run played every scenario on 8f8f15d9, with real processes on one machine.
+> **Current.** The last runs were on f742eeff, which has the last fix, with real processes on one machine.
 
 The numbers are those of [the promises](../docs/promises.md). *Held* speaks only of these runs: that page names the open bugs which break a row.
 
-## The last run
+## After the last fix
+
+**No run lost, doubled or tore an acknowledged write, gave a stale value, or framed an honest server.** Many promises have no verdict from real processes: those that neither list below names.
+
+### Every scenario
+
+`blackbox` played all 237 scenarios once, with the fresh seed 270110 and real disks: 4,197,749 calls in 13 minutes, 20 unions at once on 32 cores. None was repeated.
+
+**236 held. `lease-amendments` failed rows 3, 19 and 20,** all of it on [the gateways' own records](bugs/bug-judge-does-not-know-the-beacon.md), which the judge does not know. Those rows held in every other scenario.
+These held wherever they were judged: 1, 2, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 21, 22, 23, 24, 25, 26, 27, 29, 30, 31, 32, 33, 34, 35, 36, 37, 38, 39, 40, 41, 42, 43, 44, 45, 46, 47, 48, 51, 52, 53, 54, 55, 56, 57, 58, 59, 60, 61, 62, 63, 64, 65, 66, 67, 68, 69, 169, 170, 171, 172, 173, 174, 180, 200, 202, 203, 204, 280, 281, 282. Rows 18 and 50 need several machines.
+
+### An independent record
+
+A model-run tester's own load and checker made 353,294 calls in eight runs, under 184 faults, with disks in memory. It caught all 37 errors that were planted in a record. It shared its cores with CI.
+
+| Verdict | Promises |
+|---|---|
+| Held | 1, 3, 6, 7, 12, 19, 22 to 26, 30, 31, 33, 36, 37, 50, 58 to 60, 62, 66, 68, 101, 121, 123, 170, 207, 211, 222, 227, 228 |
+| Held in the part that it could see | 2, 9, 14 to 16, 20, 21, 32, 35, 40, 43, 47, 53, 61, 63, 65, 104, 114 to 118, 125, 141, 169, 171, 172, 174, 197, 208, 209, 212, 213, 216, 235, 238, 243, 258, 280 to 282 |
+| **Broken** by a known issue | 120 (H621); 210 and 224 (a jump ends consents); 214 (undated gets); 225 (a spent consent under rules 5) |
+| **Broken once, not traced** | 13. In one run on full cores, 801 payments and calls failed in the seconds after the last fault. Every shard was whole after 11 s. A second run, with priority on its cores, failed none |
+
+Its first runs, on 51454f58, also broke 68 and 195 by the known starving of value comparisons. It broke 32, 33 and 213 while the host withheld half of its cores.
+
+### The scripts of earlier bugs
+
+216 scripts ran: most on 51454f58, and those of the collapses on f742eeff. 198 are right. Four of those had shown their bug, and several had been void, on shared cores while the host withheld half its time, and were run again on calmer ones.
+
+| Result | Scripts |
+|---|---|
+| Show a known issue | `second-restore-revives-given-up-writes`, `receipts-show-more-than-was-paid`, `jump-ends-a-consent`, `payments-need-the-new-council` |
+| Show what a caller or its library does, or a missing feature | `unset-variable-empties-a-record`, `repeat-without-a-key-applies-twice`, `python-watch-gets-anothers-events`, `node-watch-skips-its-first-change`, `large-txn-wedges-a-watch`, `unavailable-but-applied`, `no-lock-service` |
+| Void, as they do not reach their trigger | `K5`, `K6`, `councillor-that-was-away`, `lie-behind-a-cut`, `longer-base-blocks-a-founding`, `receipts-lost-to-one-bit`, `stand-in-backlog-overflows-batch` |
+
+All eleven scripts of the collapses passed, once each on a calm host. Their bar is low: after three firms return, calls still failed for 18 and 24 s in two of them.
+
+## The run before, on 8f8f15d9
 
 `blackbox` played all 237 scenarios once, with seed 1: 3,980,504 calls in 12 minutes. It ran 20 unions at once on 32 cores that had other work too, with their disks in memory.
 Every scenario reached its end, and none was repeated or set aside as starved.

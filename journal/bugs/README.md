@@ -707,3 +707,4 @@ The letter in a bug's name gives its kind, as in the headings below. Bugs of cod
 - [bug-salvage-undoes-a-revert.md](bug-salvage-undoes-a-revert.md): salvage repeated a lost overwrite or delete of a key that `revert` had found right.
 - [bug-salvage-file-misses-the-archive.md](bug-salvage-file-misses-the-archive.md): an evicted server's salvage file never reached its archive, nor did one that was copied before the archive's device was mounted.
 - [bug-backdated-get-passes-for-the-clock.md](bug-backdated-get-passes-for-the-clock.md): a get whose revision was lowered for lack of the time did not say so.
+- [bug-judge-does-not-know-the-beacon.md](bug-judge-does-not-know-the-beacon.md): open; `lease-amendments` raises a false alarm once a quota is set.
